@@ -17,7 +17,11 @@ async def main():
     async def work(attempt):
         await all_live.wait()
         await wake.wait()
-        return (await attempt.perform(Intent("lodging"), lambda g: asyncio.sleep(0, g.token), provider="bench")).receipt
+        return (
+            await attempt.perform(
+                Intent("lodging"), lambda g: asyncio.sleep(0, g.token), provider="bench", request="a room"
+            )
+        ).receipt
 
     async with AsyncLedger() as ledger:
         await ledger.set_provider(Provider("bench"))

@@ -20,7 +20,7 @@ parser.add_argument("--seconds", type=float, default=3)
 options = parser.parse_args()
 
 hotel = il.Provider("bench-fencing", check=il.checks.fencing(lambda claim: None))
-protected = il.protect(provider=hotel, intent=il.Intent("lodging"))
+protected = il.protect(provider=hotel, intent=il.Intent("lodging"), name="protected")
 RUN, numbers = secrets.token_hex(8), itertools.count()
 RECORDS = [
     {"id": n, "guest": secrets.token_urlsafe(12), "rate": 99.5, "late": False} for n in range(options.bytes // 64)

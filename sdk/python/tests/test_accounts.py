@@ -16,7 +16,7 @@ def test_trips_share_a_limit_and_a_travellers_nights(client, task, hotel):
         attempt = client.begin(f"{task}-{trip}", "book")
         terms = dict(provider=hotel.provider, amount=300, accounts=accounts, exclusive=True, finish=True)
         try:
-            attempt.perform(il.Intent("lodging", who, STAY), hotel.book, **terms)
+            attempt.perform(il.Intent("lodging", who, STAY), hotel.book, request="a room", **terms)
         finally:
             attempt.release()
 

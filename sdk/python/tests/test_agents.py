@@ -63,12 +63,16 @@ def agent(way, framework, task, hotel, bank):
         async def abook(grant: il.Grant, name: str, start: str, end: str) -> str:
             return hotel.book(grant, name)
 
-        @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=lambda cents: cents, budget=budget)
+        @il.protect(
+            provider=bank.provider, intent=il.Intent("payment"), amount=lambda cents: cents, budget=budget, name="pay"
+        )
         def pay(grant: il.Grant, cents: int) -> str:
             return bank.charge(grant.token, cents)
 
         abook.__name__ = "book"
-        booking = il.protect(provider=hotel.provider, intent=stay, if_differs=if_differs)(abook if streamed else book)
+        booking = il.protect(provider=hotel.provider, intent=stay, if_differs=if_differs, name="booking")(
+            abook if streamed else book
+        )
         tools = [booking, pay, framework.adapter.keep_effect, framework.adapter.cancel_effect, *more]
         return framework(task, streamed, tools, script, approved)
 
@@ -234,7 +238,7 @@ def test_being_fenced_ends_the_run(agent, hotel, ledger, task):
 def test_a_cancelled_run_releases_its_step_and_its_booking_is_found(agent, hotel):
     booked = asyncio.Event()
 
-    @il.protect(provider=hotel.provider, intent=stay)
+    @il.protect(provider=hotel.provider, intent=stay, name="slow")
     async def slow(grant: il.Grant, start: str, end: str) -> str:
         hotel.book(grant, "Harbour")
         booked.set()
@@ -254,7 +258,7 @@ def test_a_cancelled_run_releases_its_step_and_its_booking_is_found(agent, hotel
 
 
 def test_a_tool_may_take_the_context_and_a_retry_is_the_same_call(agent, framework, hotel):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="mine")
     def mine(grant: il.Grant, ctx: framework.Context[str], name: str) -> str:
         return hotel.book(grant, f"{name} for {getattr(ctx, framework.context_option)}")
 
@@ -270,7 +274,7 @@ def test_pydantic_ai_may_ask_for_approval_in_a_guard_and_return_a_tool_return(ta
         if not ctx.tool_call_approved:
             raise pydantic_ai.ApprovalRequired
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), before=approved)
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), before=approved, name="pay")
     def pay(grant: il.Grant, ctx: pydantic_ai.RunContext[None], cents: int) -> pydantic_ai.ToolReturn:
         return pydantic_ai.ToolReturn(bank.charge(grant.token, cents), metadata={"cents": cents})
 
@@ -281,7 +285,7 @@ def test_pydantic_ai_may_ask_for_approval_in_a_guard_and_return_a_tool_return(ta
 
 
 def test_openai_s_approval_policy_is_not_passed_by_a_coerced_argument(task, bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"))
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")
     def pay(grant: il.Grant, cents: int) -> str:
         return bank.charge(grant.token, cents)
 
@@ -322,7 +326,7 @@ def test_openai_keeps_the_caller_s_hooks_filter_and_error_handling(task, ledger)
 
 
 def test_a_payment_does_not_overtake_the_booking_that_it_needs_and_that_waits_for_approval(agent, hotel, bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")])
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")], name="settle")
     def settle(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 
@@ -333,7 +337,7 @@ def test_a_payment_does_not_overtake_the_booking_that_it_needs_and_that_waits_fo
 
 
 def test_openai_briefs_and_advises_an_agent_that_it_hands_off_to(task, hotel):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     def book(grant: il.Grant, name: str) -> str:
         return hotel.book(grant, name)
 
@@ -372,11 +376,11 @@ def test_a_pause_does_not_lift_the_drift_guard(crashed, agent, bank):
 
 
 def test_pydantic_ai_holds_a_charge_for_a_booking_that_a_toolset_or_a_handler_turns_down(task, hotel, bank):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     def book(grant: il.Grant) -> str:
         return hotel.book(grant)
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"))
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")
     def pay(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 
@@ -394,7 +398,7 @@ def test_pydantic_ai_holds_a_charge_for_a_booking_that_a_toolset_or_a_handler_tu
 
 
 def test_openai_leaves_undone_a_call_that_a_guardrail_turns_down(task, hotel):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     def book(grant: il.Grant) -> str:
         return hotel.book(grant)
 
@@ -406,11 +410,11 @@ def test_openai_leaves_undone_a_call_that_a_guardrail_turns_down(task, hotel):
 
 
 def test_openai_does_not_send_a_charge_whose_booking_has_no_answer_yet(task, hotel, bank):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     def book(grant: il.Grant) -> str:
         return hotel.book(grant)
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"))
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")
     def pay(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 
@@ -478,7 +482,7 @@ def test_a_cancel_waits_for_the_approval_of_its_turn(crashed, agent, hotel, appr
 
 @pytest.mark.parametrize("booked_by", ["another step", "an earlier attempt"])
 def test_the_old_room_does_not_make_good_a_failed_swap(agent, ledger, task, hotel, booked_by):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap", name="move")
     def move(grant: il.Grant, name: str) -> str:
         if name == "Full":
             raise il.Declined("sold out")
@@ -492,11 +496,11 @@ def test_the_old_room_does_not_make_good_a_failed_swap(agent, ledger, task, hote
 
 
 def test_an_approval_is_asked_again_if_what_it_needs_has_changed(agent, ledger, task, hotel, bank):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap", name="move")
     def move(grant: il.Grant, name: str) -> str:
         return hotel.book(grant, name)
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")])
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")], name="settle")
     def settle(grant: il.Grant, cents: int) -> str:
         return bank.charge(grant.token, cents)
 
@@ -511,11 +515,11 @@ def test_an_approval_is_asked_again_if_what_it_needs_has_changed(agent, ledger, 
 
 
 def test_an_old_approval_does_not_pass_for_a_call_with_the_same_id(agent, ledger, task, hotel, bank):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap")
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), if_differs="swap", name="move")
     def move(grant: il.Grant, name: str) -> str:
         return hotel.book(grant, name)
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")])
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")], name="settle")
     def settle(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 

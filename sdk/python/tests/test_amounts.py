@@ -14,7 +14,9 @@ ROOM, PAYMENT = il.Intent("lodging"), il.Intent("payment")
 def book(ledger, task, hotel):
     def book(step, amount, intent=ROOM, **options):
         def work(attempt):
-            return attempt.perform(intent, hotel.book, provider=hotel.provider, amount=amount, **options).token
+            return attempt.perform(
+                intent, hotel.book, provider=hotel.provider, amount=amount, **{"request": intent.kind} | options
+            ).token
 
         return ledger.run(task, step, work, leave_unfounded=True)
 
@@ -46,7 +48,7 @@ def test_a_charge_is_not_made_at_a_price_that_has_moved(ledger, task, book, bank
 
         def pay():
             terms = {"provider": bank.provider, "needs": [ROOM], "amount": price}
-            attempt.perform(PAYMENT, lambda grant: bank.charge(grant.token, grant.amount), **terms)
+            attempt.perform(PAYMENT, lambda grant: bank.charge(grant.token, grant.amount), request="the bill", **terms)
 
         with pytest.raises(il.Stale):
             pay()
@@ -61,7 +63,7 @@ def test_amounts_of_two_budgets_are_never_added(ledger, task, book, bank):
     standing = ledger.standing(task)
     assert (standing.totals, standing.totals_by_budget) == ({}, {("lodging", "eur"): 9_000, ("lodging", "jpy"): 30_000})
     with ledger.begin(task, "pay") as attempt, pytest.raises(il.Invalid, match="cannot be added"):
-        attempt.perform(PAYMENT, pytest.fail, provider=bank.provider, needs=[ROOM], amount=il.total)
+        attempt.perform(PAYMENT, pytest.fail, provider=bank.provider, needs=[ROOM], amount=il.total, request="the bill")
 
 
 @pytest.mark.parametrize("when", ["before the call", "after the call"])
@@ -80,13 +82,13 @@ def test_what_was_charged_outlasts_a_lost_reply(ledger, task, book, hotel, when,
 
     async def main():
         async with il.AsyncLedger() as client, await client.begin(task, "pay") as attempt:
-            await attempt.perform(PAYMENT, acall, provider=hotel.provider, needs=[ROOM])
+            await attempt.perform(PAYMENT, acall, provider=hotel.provider, needs=[ROOM], request="the bill")
 
     book("hotel", 300)
     if api == "asyncio":
         asyncio.run(main())
     else:
-        ledger.begin(task, "pay").perform(PAYMENT, call, provider=hotel.provider, needs=[ROOM])
+        ledger.begin(task, "pay").perform(PAYMENT, call, provider=hotel.provider, needs=[ROOM], request="the bill")
     assert ledger.standing(task).totals["payment"] == 300
 
 
@@ -103,9 +105,9 @@ def test_a_budget_stops_a_charge_that_is_still_to_come_and_records_one_that_was_
     ledger.set_task(task, budgets={"card": 100})
     with ledger.begin(task, "pay") as attempt:
         with pytest.raises(il.OverBudget):
-            attempt.perform(PAYMENT, price_first, provider=bank.provider, budget="card")
+            attempt.perform(PAYMENT, price_first, provider=bank.provider, budget="card", request="the bill")
         assert bank.total() == 0
-        attempt.perform(PAYMENT, price_afterwards, provider=bank.provider, budget="card", amount=90)
+        attempt.perform(PAYMENT, price_afterwards, provider=bank.provider, budget="card", amount=90, request="the bill")
     assert ledger.get_task(task).budgets["card"].spent == 150
 
 
@@ -116,7 +118,7 @@ def test_a_charge_that_is_no_integer_is_an_error_even_if_the_check_finds_the_cal
         grant.charged = amount
 
     with ledger.begin(task, "pay") as attempt, pytest.raises(il.Invalid, match=r"grant\.charged"):
-        attempt.perform(PAYMENT, call, provider=hotel.provider)
+        attempt.perform(PAYMENT, call, provider=hotel.provider, request="the bill")
 
 
 def test_no_check_repeats_a_charge_that_was_never_priced(ledger, task, book, bank):
@@ -125,7 +127,7 @@ def test_no_check_repeats_a_charge_that_was_never_priced(ledger, task, book, ban
 
     book("hotel", 300)
     with ledger.begin(task, "pay", patience=1) as attempt, pytest.raises(il.Parked):
-        attempt.perform(PAYMENT, die_before_pricing, provider=bank.provider, needs=[ROOM])
+        attempt.perform(PAYMENT, die_before_pricing, provider=bank.provider, needs=[ROOM], request="the bill")
     assert bank.charges == {}
 
 
@@ -138,14 +140,14 @@ def test_nothing_is_priced_on_an_import_with_no_amount(ledger, task, hotel, bank
     with pytest.raises(LookupError, match="unknown"):
         il.total(standing.effects)
     with ledger.begin(task, "pay") as attempt, pytest.raises(il.NeedsUnmet, match="unknown"):
-        attempt.perform(PAYMENT, pytest.fail, provider=bank.provider, needs=[ROOM], amount=il.total)
+        attempt.perform(PAYMENT, pytest.fail, provider=bank.provider, needs=[ROOM], amount=il.total, request="the bill")
 
 
 def test_a_caller_goes_on_once_it_has_been_told_that_its_needs_changed(ledger, task, book, bank):
     book("hotel", 300)
-    pay = il.protect(provider=bank.provider, intent=PAYMENT, needs=[ROOM], amount=lambda needs: il.total(needs))(
-        lambda grant: bank.charge(grant.token, grant.amount)
-    )
+    pay = il.protect(
+        provider=bank.provider, intent=PAYMENT, needs=[ROOM], amount=lambda needs: il.total(needs), name="pay"
+    )(lambda grant: bank.charge(grant.token, grant.amount))
     with ledger.begin(task, "pay") as attempt:
         book("change", 450, if_differs="swap")
         with pytest.raises(il.Stale):
@@ -160,7 +162,9 @@ def test_paying_again_takes_no_refund_back_and_a_new_charge_may_honour_it(ledger
     def pay(step):
         price = {"needs": [ROOM], "amount": lambda needs: il.total(needs) - honours * needs.refunded}
         with ledger.begin(task, step) as attempt:
-            paid = attempt.perform(PAYMENT, hotel.book, provider=hotel.provider, if_differs="replace", **price)
+            paid = attempt.perform(
+                PAYMENT, hotel.book, provider=hotel.provider, if_differs="replace", request="the bill", **price
+            )
             attempt.finish()
         return paid.token, ledger.standing(task).totals["payment"]
 
@@ -181,10 +185,12 @@ def test_an_approval_is_void_once_a_parallel_call_has_been_told_of_a_change(ledg
     def approve_300():
         book("change", 450, if_differs="swap")
         with pytest.raises(il.Stale):
-            il.Attempt.current().perform(il.Intent("insurance"), charge, provider=bank.provider, needs=[ROOM])
+            il.Attempt.current().perform(
+                il.Intent("insurance"), charge, provider=bank.provider, needs=[ROOM], request="one"
+            )
 
     priced = {"needs": [ROOM], "amount": lambda needs: il.total(needs)}
-    pay = il.protect(provider=bank.provider, intent=PAYMENT, before=approve_300, **priced)(charge)
+    pay = il.protect(provider=bank.provider, intent=PAYMENT, before=approve_300, name="pay", **priced)(charge)
     book("hotel", 300)
     with pytest.raises(il.Stale, match="approval"):
         ledger.run(task, "pay", lambda _: pay())
@@ -197,7 +203,9 @@ def test_a_provider_that_is_searched_gives_the_budget_s_own_refusal(ledger, task
     ledger.serve(bank)
     ledger.set_task(task, budgets={"card": 100})
     with ledger.begin(task, "pay") as attempt, pytest.raises(il.OverBudget):
-        attempt.perform(PAYMENT, lambda grant: setattr(grant, "charged", 5000), provider=bank, budget="card")
+        attempt.perform(
+            PAYMENT, lambda grant: setattr(grant, "charged", 5000), provider=bank, budget="card", request="the bill"
+        )
 
 
 def test_a_booking_agent_that_retries_and_chooses_anew_books_once(ledger, task, book, hotel):
@@ -207,7 +215,11 @@ def test_a_booking_agent_that_retries_and_chooses_anew_books_once(ledger, task, 
 
     def pay(step):
         terms = {"provider": hotel.provider, "needs": [ROOM], "amount": il.total, "if_differs": "replace"}
-        ledger.run(task, step, lambda a: a.perform(PAYMENT, lambda g: hotel.book(g, f"${g.amount}"), **terms).token)
+        ledger.run(
+            task,
+            step,
+            lambda a: a.perform(PAYMENT, lambda g: hotel.book(g, f"${g.amount}"), request="the bill", **terms).token,
+        )
 
     book("hotel", 300)
     pay("pay")

@@ -21,7 +21,12 @@ ROOM = Intent("lodging")
 
 
 def booking_tool(hotel, **options):
-    @protect(provider=hotel.provider, intent=lambda start, end: Intent("lodging", span=nights(start, end)), **options)
+    @protect(
+        provider=hotel.provider,
+        intent=lambda start, end: Intent("lodging", span=nights(start, end)),
+        name="book",
+        **options,
+    )
     def book(grant: il.Grant, name: str, start: str, end: str = "2030-05-06") -> str:
         """Books a room."""
         return hotel.book(grant, name)
@@ -45,9 +50,9 @@ def test_a_tool_hides_its_grant_and_never_runs_unprotected(hotel):
 
 def test_a_misdeclared_tool_fails_at_once():
     with pytest.raises(TypeError, match="must be `grant`"):
-        protect(provider="p", intent=ROOM)(lambda hotel: None)
+        protect(provider="p", intent=ROOM, name="book")(lambda hotel: None)
     with pytest.raises(TypeError, match=r"intent asks for \['city'\]"):
-        protect(provider="p", intent=lambda city: ROOM)(lambda grant, hotel: None)
+        protect(provider="p", intent=lambda city: ROOM, name="book")(lambda grant, hotel: None)
 
 
 def test_a_request_does_not_depend_on_how_the_arguments_were_passed(ledger, task, hotel):
@@ -92,12 +97,12 @@ def test_the_first_run_returns_what_a_retry_would(ledger, task):
 
 def test_an_effect_journals_decisions_and_finishes_its_step(ledger, task, hotel):
     with ledger.begin(task, "hotel") as attempt:
-        attempt.perform(ROOM, hotel.book, provider=hotel.provider, decisions={"why": ["near"]})
+        attempt.perform(ROOM, hotel.book, provider=hotel.provider, decisions={"why": ["near"]}, request="a room")
         assert attempt.decisions == {"why": ["near"]}
     with ledger.begin(task, "hotel") as attempt:
         assert attempt.decisions == {"why": ["near"]}
         attempt.keep(attempt.earlier[0].token)
-        attempt.perform(Intent("car"), lambda _: "a car", provider=hotel.provider, finish=True)
+        attempt.perform(Intent("car"), lambda _: "a car", provider=hotel.provider, finish=True, request="a room")
     assert ledger.run(task, "hotel", pytest.fail) == "a car"
 
 
@@ -118,14 +123,14 @@ def test_an_effect_journals_decisions_and_finishes_its_step(ledger, task, hotel)
 def test_bad_input_fails_alone(ledger, task, hotel, intent, options, cause):
     with ledger.begin(task, "hotel") as attempt:
         with pytest.raises(il.Invalid, match=cause):
-            attempt.perform(intent, hotel.book, provider=hotel.provider, **options)
+            attempt.perform(intent, hotel.book, provider=hotel.provider, **{"request": "one"} | options)
         assert hotel.standing() == []
-        assert attempt.perform(ROOM, hotel.book, provider=hotel.provider).receipt == "a room"
+        assert attempt.perform(ROOM, hotel.book, provider=hotel.provider, request="a room").receipt == "a room"
 
 
 def test_a_receipt_that_cannot_be_stored_loses_no_effect(ledger, task, hotel):
     with ledger.begin(task, "hotel") as attempt:
-        stay = attempt.perform(ROOM, lambda grant: {hotel.book(grant)}, provider=hotel.provider)
+        stay = attempt.perform(ROOM, lambda grant: {hotel.book(grant)}, provider=hotel.provider, request="a room")
     assert stay.receipt == "a room"  # From the check.
 
 
@@ -137,18 +142,23 @@ def test_an_inner_decline_does_not_void_the_outer_call(ledger, task, hotel):
 
         def outer(grant):
             hotel.book(grant)
-            attempt.perform(Intent("car"), decline, provider=hotel.provider)
+            attempt.perform(Intent("car"), decline, provider=hotel.provider, request="a room")
 
-        assert attempt.perform(ROOM, outer, provider=hotel.provider).receipt == "a room"
+        assert attempt.perform(ROOM, outer, provider=hotel.provider, request="a room").receipt == "a room"
 
 
 def test_a_person_settles_what_no_check_can(ledger, task):
     ledger.set_provider(il.Provider(task, check=il.checks.opaque))
     with ledger.begin(task, "mail", patience=0.2) as attempt, pytest.raises(il.Parked):
-        attempt.perform(Intent("mail"), lambda _: 1 / 0, provider=task)
+        attempt.perform(Intent("mail"), lambda _: 1 / 0, provider=task, request="a mail")
     (claim,) = ledger.get_task(task).open
     assert ledger.settle(task, claim.token, il.Finding("exists", "sent"), "seen in the outbox").state == "found"
-    assert ledger.run(task, "mail", lambda a: a.perform(Intent("mail"), pytest.fail, provider=task).receipt) == "sent"
+    assert (
+        ledger.run(
+            task, "mail", lambda a: a.perform(Intent("mail"), pytest.fail, provider=task, request="a mail").receipt
+        )
+        == "sent"
+    )
 
 
 def test_a_deadline_cancels_async_work_that_hangs(task):
@@ -170,7 +180,7 @@ def test_cancellation_at_any_moment_leaves_no_claim_behind_and_books_once(ledger
                 await asyncio.sleep(0.002)
                 return i
 
-            return (await attempt.perform(ROOM, call, provider=hotel.provider)).receipt
+            return (await attempt.perform(ROOM, call, provider=hotel.provider, request="a room")).receipt
 
         first = asyncio.create_task(client.run(f"{task}-{i}", "hotel", work))
         await asyncio.sleep(i / 4000)
@@ -220,13 +230,13 @@ def test_a_worker_waits_for_its_provider_to_be_set(ledger, task):
     ledger.serve(provider)
     ledger.set_provider(provider)
     with ledger.begin(task, "hotel") as attempt:
-        assert attempt.perform(ROOM, lambda _: 1 / 0, provider=task).receipt == "found"
+        assert attempt.perform(ROOM, lambda _: 1 / 0, provider=task, request="a room").receipt == "found"
 
 
 def in_doubt(ledger, task):
     ledger.set_provider(il.Provider(task))
     with ledger.begin(task, "hotel", patience=0) as attempt, pytest.raises(il.Unresolved):
-        attempt.perform(ROOM, lambda _: 1 / 0, provider=task)
+        attempt.perform(ROOM, lambda _: 1 / 0, provider=task, request="a room")
     return ledger.get_task(task).open[0].token
 
 
@@ -244,7 +254,9 @@ def test_a_receipt_typed_by_hand_can_become_a_result(cluster, ledger, task, type
     finding |= {"note": "by phone", "receipt": base64.b64encode(typed).decode()}
     url, body = f"http://{cluster[0]}/intentledger.v1.Ledger/Settle", json.dumps({"findings": [finding]}).encode()
     urllib.request.urlopen(urllib.request.Request(url, body, {"Content-Type": "application/json"})).close()
-    first = ledger.run(task, "hotel", lambda a: {"room": a.perform(ROOM, pytest.fail, provider=task).receipt})
+    first = ledger.run(
+        task, "hotel", lambda a: {"room": a.perform(ROOM, pytest.fail, provider=task, request="a room").receipt}
+    )
     assert first == ledger.run(task, "hotel", pytest.fail) == {"room": receipt}
     right = il.Finding("exists", "HB-1")
     assert ledger.settle(task, finding["token"], right, "a typo", corrects=receipt).receipt == "HB-1"

@@ -65,7 +65,7 @@ class Trip:
             "priced from needs": {"amount": lambda needs: self.price(il.total(needs))},
         }.get(shape, {})
         options["currency"] = self.currency
-        protect = il.protect(provider=bank.provider, purpose="charge", before=self.desk.before, **options)
+        protect = il.protect(provider=bank.provider, purpose="charge", before=self.desk.before, name="pay", **options)
 
         def with_context(grant, ctx: self.desk.Context) -> str:
             if self.declines:
@@ -209,7 +209,7 @@ def test_a_decline_does_not_raise_what_a_yes_covers(ledger, task, hotel, bank, d
 
 
 def test_a_misspelt_tool_stops_its_turn(task, bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"))
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")
     def pay(grant) -> str:
         return bank.charge(grant.token, 900)
 
@@ -230,9 +230,13 @@ def test_a_quote_that_keeps_moving_is_no_edit(ledger, task, hotel, bank, desk):
 @pytest.mark.parametrize("framework", [scripted_agents.OpenAI, scripted_agents.Pydantic])
 def test_a_plain_tool_beside_an_approved_charge_needs_no_second_yes(task, hotel, bank, framework):
     def book() -> str:
-        return il.Attempt.current().perform(ROOM, hotel.book, provider=hotel.provider, amount=300).receipt
+        return (
+            il.Attempt.current()
+            .perform(ROOM, hotel.book, provider=hotel.provider, amount=300, request="a room")
+            .receipt
+        )
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[ROOM], amount=il.total)
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[ROOM], amount=il.total, name="pay")
     def pay(grant) -> str:
         return bank.charge(grant.token, grant.amount)
 

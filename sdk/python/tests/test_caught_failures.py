@@ -17,7 +17,7 @@ def test_a_caught_decline_does_not_finish_the_step(ledger, task, bank):
     def pay(attempt, *calls):
         for call in calls:
             with suppress(il.NotPerformed):
-                return attempt.perform(PAYMENT, call, provider=bank.provider, amount=300).receipt
+                return attempt.perform(PAYMENT, call, provider=bank.provider, amount=300, request="the bill").receipt
         return "sorry"
 
     with pytest.raises(il.Unmet):
@@ -27,7 +27,7 @@ def test_a_caught_decline_does_not_finish_the_step(ledger, task, bank):
 
 
 def test_a_step_that_was_shown_what_stands_may_keep_it(ledger, task, hotel):
-    book = il.protect(provider=hotel.provider, intent=ROOM)(hotel.book)
+    book = il.protect(provider=hotel.provider, intent=ROOM, name="book")(hotel.book)
 
     def change(_):
         try:
@@ -54,7 +54,7 @@ def test_a_cancel_that_lacks_a_receipt_is_not_taken_for_done(ledger, task):
             nights.add(night)
             return {"night": night, "voucher": "x" * 900_000}
 
-        return attempt.perform(ROOM, call, provider=task, amount=100 * night, amends=amends).token
+        return attempt.perform(ROOM, call, provider=task, amount=100 * night, amends=amends, request="a room").token
 
     ledger.set_provider(inn := il.Provider(task, cancel=cancel))
     ledger.serve(inn)
@@ -69,9 +69,9 @@ def test_a_cancel_that_lacks_a_receipt_is_not_taken_for_done(ledger, task):
 def test_a_step_of_thousands_of_calls_finishes_once_its_one_failure_is_made_good(ledger, task, hotel):
     def seat_everyone(attempt):
         with suppress(il.NotPerformed):
-            attempt.perform(il.Intent("seat", "0"), decline, provider=hotel.provider)
+            attempt.perform(il.Intent("seat", "0"), decline, provider=hotel.provider, request="a room")
         for first in range(0, 2100, 100):
-            seats = [il.Item(il.Intent("seat", str(number))) for number in range(first, first + 100)]
+            seats = [il.Item(il.Intent("seat", str(number)), request="a seat") for number in range(first, first + 100)]
             attempt.perform_all(seats, lambda grants: [grants[0].token] * len(grants), provider=hotel.provider)
         return "seated"
 
@@ -131,7 +131,7 @@ def test_a_step_finishes_only_if_the_bank_owes_no_failed_follow_up(
         intent, guard = il.Intent("payment", span=(night, night + 1)), lambda: refuses != "a guard"
         options |= {"purpose": purpose, "key": key, "amount": cents, "request": lambda: cents}
 
-        @il.protect(provider=hotel.provider, intent=intent, before=guard, **options)
+        @il.protect(provider=hotel.provider, intent=intent, before=guard, name="send", **options)
         def send(grant):
             return decline(grant) if refuses else hotel.book(grant, f"{purpose} {night} {key}") and grant.token
 
@@ -161,8 +161,8 @@ def test_a_step_finishes_only_if_the_bank_owes_no_failed_follow_up(
 def test_a_hold_does_not_make_a_declined_charge_good(ledger, task, hotel):
     def work(attempt):
         with pytest.raises(il.NotPerformed):
-            attempt.perform(PAYMENT, decline, provider=hotel.provider, purpose="charge", amount=300)
-        attempt.perform(PAYMENT, hotel.book, provider=hotel.provider, purpose="hold", amount=1)
+            attempt.perform(PAYMENT, decline, provider=hotel.provider, purpose="charge", amount=300, request="the bill")
+        attempt.perform(PAYMENT, hotel.book, provider=hotel.provider, purpose="hold", amount=1, request="the bill")
 
     with pytest.raises(il.Unmet):
         ledger.run(task, "pay", work)

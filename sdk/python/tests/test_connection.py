@@ -203,7 +203,9 @@ def test_a_worker_that_starts_in_an_outage_serves_once_it_is_over(binary, tmp_pa
         with dev_cluster(binary, tmp_path, 1, base) as addresses, Ledger(addresses) as ledger:
             ledger.set_provider(hotel.provider)
             with ledger.begin(task, "plan") as attempt:
-                attempt.cancel(attempt.perform(Intent("lodging"), hotel.book, provider=hotel.provider).token)
+                attempt.cancel(
+                    attempt.perform(Intent("lodging"), hotel.book, provider=hotel.provider, request="a room").token
+                )
     assert hotel.standing() == []
 
 

@@ -83,7 +83,7 @@ def run(request, ledger, task):
 
 @pytest.fixture
 def book(hotel):
-    @il.protect(provider=hotel.provider, intent=ROOM, if_differs="swap")
+    @il.protect(provider=hotel.provider, intent=ROOM, if_differs="swap", name="book")
     def book(grant, name: str) -> str:
         """Books a room."""
         if name == "Full":
@@ -94,7 +94,7 @@ def book(hotel):
 
 
 def payment(bank, **options):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=lambda cents: cents, **options)
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=lambda cents: cents, name="pay", **options)
     def pay(grant, cents: int) -> str:
         """Charges the card."""
         return bank.charge(grant.token, cents)
@@ -388,6 +388,7 @@ def test_a_price_that_has_risen_since_its_approval_is_asked_about_again(run, ban
         intent=il.Intent("payment"),
         amount=lambda: prices[-1],
         before=lambda: interrupt(prices[-1]),
+        name="pay",
     )
     def pay(grant) -> str:
         """Charges today's price."""
@@ -458,7 +459,7 @@ def test_a_summary_does_not_erase_a_rejection_that_no_pause_shows(run, tools, ba
 
 @pytest.mark.parametrize(("name", "paid"), [("Harbour", 300), ("Full", 0)])
 def test_a_charge_waits_for_its_room_through_failovers(binary, tmp_path, hotel, bank, name, paid):
-    @il.protect(provider=hotel.provider, intent=ROOM)
+    @il.protect(provider=hotel.provider, intent=ROOM, name="book")
     def book(grant, name: str) -> str:
         """Books a room, while each node in turn is frozen."""
         for node in json.loads((tmp_path / "cluster.json").read_text())["nodes"]:

@@ -81,7 +81,7 @@ def test_an_edit_covers_no_moved_quote(ledger, task, hotel, bank, ask, shape, ed
 
     amount = from_needs if shape == "from needs" else lambda cents: cents + fee
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[ROOM], amount=amount)
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[ROOM], amount=amount, name="charge")
     def charge(grant, cents: int, note: str) -> str:
         return bank.charge(grant.token, grant.amount)
 
@@ -90,7 +90,11 @@ def test_an_edit_covers_no_moved_quote(ledger, task, hotel, bank, ask, shape, ed
 
     pay, fee = wrapped if shape == "wrapped" else charge, 0
     pay.__name__, pay.__doc__ = "pay", "Charges the card."
-    ledger.run(task, "book", lambda a: a.perform(ROOM, hotel.book, provider=hotel.provider, amount=100).receipt)
+    ledger.run(
+        task,
+        "book",
+        lambda a: a.perform(ROOM, hotel.book, provider=hotel.provider, amount=100, request="a room").receipt,
+    )
     answer, fee = ask(ledger, task, pay, edit), rise
     with suppress(il.Unmet):
         answer()

@@ -17,7 +17,9 @@ PAYMENT = Intent("payment")
 
 def move(ledger, task, purpose, amount, **terms):
     with ledger.begin(task, purpose) as attempt:
-        attempt.perform(PAYMENT, lambda _: "ok", provider="bank", purpose=purpose, amount=amount, **terms)
+        attempt.perform(
+            PAYMENT, lambda _: "ok", provider="bank", purpose=purpose, amount=amount, request="the bill", **terms
+        )
 
 
 def command(binary, address, line):

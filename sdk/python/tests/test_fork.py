@@ -10,7 +10,7 @@ task, rooms, ledger = sys.argv[1], {}, il.Ledger()
 hotel = il.Provider(task, check=il.checks.fencing(lambda claim: "found"))
 
 def book(step, call=lambda grant: grant.token and "booked"):
-    return ledger.run(task, step, lambda a: a.perform(il.Intent(step), call, provider=hotel).receipt)
+    return ledger.run(task, step, lambda a: a.perform(il.Intent(step), call, provider=hotel, request=step).receipt)
 
 def in_child(work):
     if os.fork() == 0:
@@ -49,7 +49,7 @@ def test_an_attempt_stays_with_the_parent(task):
     script = """
     ledger.set_provider(hotel)
     with ledger.begin(task, "hotel") as attempt:
-        in_child(lambda: attempt.perform(il.Intent("car"), print, provider=hotel))
+        in_child(lambda: attempt.perform(il.Intent("car"), print, provider=hotel, request="a car"))
         print(attempt.finish("finished"))
     """
     assert lines_of(script, task) == ["Ended", "finished"]

@@ -39,7 +39,7 @@ async def in_another_task():
 
 
 def test_jobs_that_take_turns_charge_in_their_own_tasks(ledger, task, bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=100)
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=100, name="charge")
     def charge(grant):
         return bank.charge(grant.token, 100)
 
@@ -304,9 +304,13 @@ def test_a_tool_that_is_called_in_an_earlier_steps_context_keeps_the_next_from_f
         return bank.charge(grant.token, -80)
 
     def by_hand():
-        return il.Attempt.current().perform(il.Intent("refund"), send, provider=bank.provider).receipt
+        return (
+            il.Attempt.current().perform(il.Intent("refund"), send, provider=bank.provider, request="a refund").receipt
+        )
 
-    refund = il.protect(provider=bank.provider, intent=il.Intent("refund"))(send) if protected else by_hand
+    refund = (
+        il.protect(provider=bank.provider, intent=il.Intent("refund"), name="refund")(send) if protected else by_hand
+    )
 
     def apologize(_):
         with pytest.raises(il.Ended, match="whose attempt is over"):

@@ -68,7 +68,7 @@ def test_an_outage_is_refused_and_the_retry_pays_once(ledger, task, bank, outage
             outage.over.set()
 
     async def work(attempt):
-        return (await attempt.perform(PAYMENT, charge, provider=bank.provider, amount=25)).receipt
+        return (await attempt.perform(PAYMENT, charge, provider=bank.provider, amount=25, request="the bill")).receipt
 
     outages, outage.connected = [outage], case == "no majority"
     with pytest.raises(il.Unavailable, match="await grant"):
@@ -91,7 +91,10 @@ def test_many_tools_hold_the_loop_up_only_once(task, bank, outage):
                     outage.over.set()
 
         async def pay(attempt):
-            calls = [attempt.perform(il.Intent("payment", str(i)), charge, provider=bank.provider) for i in range(20)]
+            calls = [
+                attempt.perform(il.Intent("payment", str(i)), charge, provider=bank.provider, request="the bill")
+                for i in range(20)
+            ]
             return await asyncio.gather(*calls, return_exceptions=True)
 
         together = asyncio.Barrier(20)
@@ -117,7 +120,11 @@ def test_a_call_that_went_without_its_token_stays_on_record(ledger, task, outage
 
     ledger.set_provider(il.Provider(task))
     with pytest.raises(il.Unresolved):
-        run(task, lambda attempt: attempt.perform(PAYMENT, book, provider=task, amount=quote), patience=0)
+        run(
+            task,
+            lambda attempt: attempt.perform(PAYMENT, book, provider=task, amount=quote, request="the bill"),
+            patience=0,
+        )
     assert [(c.state, c.amount) for c in ledger.get_task(task).open] == [("in_doubt", 25)]
 
 
@@ -132,7 +139,7 @@ def test_a_price_in_an_outage_costs_no_call_its_receipt(ledger, task, outage, ne
             outage.over.set()
 
     async def work(attempt):
-        return (await attempt.perform(PAYMENT, charge, provider=task)).receipt
+        return (await attempt.perform(PAYMENT, charge, provider=task, request="the bill")).receipt
 
     ledger.set_provider(il.Provider(task, needs_token=needs_token))
     assert run(task, work, patience=0) == "charged" and ledger.standing(task).totals == {"payment": 25}
@@ -161,7 +168,7 @@ def test_a_batch_sends_each_item_once_across_a_hiccup(ledger, task, bank, outage
 
 
 def test_a_tool_adds_its_fee_once_across_a_hiccup(task, bank, outage):
-    @il.protect(provider=bank.provider, intent=PAYMENT, amount=320)
+    @il.protect(provider=bank.provider, intent=PAYMENT, amount=320, name="charge")
     async def charge(grant, prices):
         if outages:
             outages.pop().hiccup()

@@ -13,7 +13,7 @@ class Context(pydantic.BaseModel):
 
 
 def test_a_frameworks_context_stays_out_of_the_request_and_an_applications_does_not(ledger, task, hotel):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     def book(grant, theirs: McpContext, ours: Context):
         return hotel.book(grant)
 

@@ -142,7 +142,11 @@ def test_a_grant_runs_no_library_code_that_a_signal_could_leave_holding_a_lock(l
         return receipt
 
     locked = []
-    ledger.run(task, "pay", lambda a: a.perform(il.Intent("payment"), charge, provider=bank.provider).receipt)
+    ledger.run(
+        task,
+        "pay",
+        lambda a: a.perform(il.Intent("payment"), charge, provider=bank.provider, request="the bill").receipt,
+    )
     assert locked == []
 
 
@@ -161,7 +165,11 @@ def test_a_time_limit_anywhere_in_the_setting_of_an_amount_reaches_the_tool(ledg
                 return receipt
 
     dropped = []
-    ledger.run(task, "pay", lambda a: a.perform(il.Intent("payment"), charge, provider=bank.provider).receipt)
+    ledger.run(
+        task,
+        "pay",
+        lambda a: a.perform(il.Intent("payment"), charge, provider=bank.provider, request="the bill").receipt,
+    )
     assert dropped == []
 
 
@@ -192,7 +200,9 @@ def test_a_close_anywhere_in_the_read_of_a_token_ends_the_call(task, bank, monke
 
         closed = []
         with il.Ledger() as client, suppress(il.Ended):
-            client.begin(f"{task}-{point}", "pay").perform(il.Intent("payment"), charge, provider=bank.provider)
+            client.begin(f"{task}-{point}", "pay").perform(
+                il.Intent("payment"), charge, provider=bank.provider, request="the bill"
+            )
         return closed[0]
 
     assert next(point for point in itertools.count() if not close_at(point)) > 10
@@ -215,7 +225,11 @@ def test_no_finalizer_runs_on_the_callers_thread(ledger, task, hotel, monkeypatc
     gc.disable()  # A collection would run those of other tests' objects.
     sys.setprofile(note)
     try:
-        ledger.run(task, "hotel", lambda a: a.perform(ROOM, lambda _: "a room", provider=hotel.provider).receipt)
+        ledger.run(
+            task,
+            "hotel",
+            lambda a: a.perform(ROOM, lambda _: "a room", provider=hotel.provider, request="a room").receipt,
+        )
     finally:
         sys.setprofile(None)
         gc.enable()
@@ -258,7 +272,7 @@ def test_a_check_whose_future_was_cancelled_is_run_again(ledger, task, is_async)
         async with il.AsyncLedger() as client:
             await client.serve(provider)
             async with await client.begin(task, "hotel", patience=30) as attempt:
-                return await attempt.perform(ROOM, lose_the_reply, provider=provider)
+                return await attempt.perform(ROOM, lose_the_reply, provider=provider, request="a room")
 
     provider = il.Provider(task, check=acheck if is_async else check)
     ledger.set_provider(provider)
@@ -270,7 +284,7 @@ def test_a_granted_call_waits_for_a_renewal_no_longer_than_the_timeout(ledger, t
     with il.Ledger(timeout=3) as client, client.begin(task, "hotel", lease=600, deadline=60) as attempt:
         monkeypatch.setattr(Lease, "holds", lambda _: False)
         with pytest.raises(il.Unavailable, match="no call was made"):
-            attempt.perform(ROOM, hotel.book, provider=hotel.provider)
+            attempt.perform(ROOM, hotel.book, provider=hotel.provider, request="a room")
         assert ledger.get_task(task).open == [] and hotel.standing() == []
 
 
@@ -292,7 +306,7 @@ def test_an_abandoned_claim_is_withdrawn_however_late_its_answers_come(ledger, t
 
     async def main():
         async with il.AsyncLedger() as client, await client.begin(task, "hotel", lease=600) as attempt:
-            call = asyncio.create_task(attempt.perform(ROOM, pytest.fail, provider=hotel.provider))
+            call = asyncio.create_task(attempt.perform(ROOM, pytest.fail, provider=hotel.provider, request="a room"))
             await asyncio.to_thread(eventually, lambda: asked)
             call.cancel()
             await asyncio.to_thread(eventually, lambda: not attempt._state.flights)
@@ -308,7 +322,7 @@ def test_only_the_call_that_cancelled_a_room_is_told_so_when_its_client_closes(l
         client.close()
         return grant.token
 
-    ledger.run(task, "book", lambda a: a.perform(ROOM, hotel.book, provider=hotel.provider).token)
+    ledger.run(task, "book", lambda a: a.perform(ROOM, hotel.book, provider=hotel.provider, request="a room").token)
     with il.Ledger() as client:
         other, changing = client.begin(f"{task}-other", "book"), client.begin(task, "change")
         with pytest.raises(il.Ended) as own:

@@ -33,6 +33,7 @@ class Agent:
             provider=hotel.provider,
             intent=lambda start, end: il.Intent("lodging", span=il.nights(start, end)),
             if_differs=if_differs,
+            name="protected",
         )
 
         def book(grant: il.Grant, name: str, start: str, end: str) -> str:

@@ -64,7 +64,7 @@ def run(request, ledger, task):
 
 @pytest.fixture
 def book(hotel):
-    @il.protect(provider=hotel.provider, intent=lambda name: il.Intent("lodging", name))
+    @il.protect(provider=hotel.provider, intent=lambda name: il.Intent("lodging", name), name="book")
     def book(grant, name: str = "Larch") -> str:
         """Books a room."""
         if name == "Full":
@@ -241,7 +241,7 @@ def test_a_wrapped_graph_remembers_its_calls(run, book, hotel):
 
 @pytest.mark.parametrize("wrap", [wrapped, lambda graph: graph | (lambda state: state)], ids=["bound", "in a sequence"])
 def test_a_wrapped_graph_does_not_pay_on_an_approval_from_before_a_change(run, book, ledger, task, bank, wrap):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")])
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")], name="pay")
     def pay(grant):
         return bank.charge(grant.token, 300 * len(grant.needs))
 

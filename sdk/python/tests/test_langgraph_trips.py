@@ -26,20 +26,28 @@ class Agent:
         self.script, self.heard = list(script), []
 
         @tool
-        @il.protect(provider=hotel.provider, intent=ROOM, if_differs=if_differs, before=lambda: time.sleep(0.1))
+        @il.protect(
+            provider=hotel.provider, intent=ROOM, if_differs=if_differs, before=lambda: time.sleep(0.1), name="book"
+        )
         def book(grant: il.Grant, name: str) -> str:
             """Books a room."""
             receipt = hotel.book(grant, name)
             return il.Pending(receipt) if name == "Slow" else receipt
 
         @tool
-        @il.protect(provider=hotel.provider, intent=CHARGE, needs=[ROOM], if_differs="replace")
+        @il.protect(provider=hotel.provider, intent=CHARGE, needs=[ROOM], if_differs="replace", name="pay")
         def pay(grant: il.Grant) -> str:
             """Pays for the room."""
             return hotel.book(grant, f"paid {grant.needs[0].receipt}")
 
         @tool
-        @il.protect(provider=hotel.provider, intent=ROOM, amount=1, amends=lambda: ledger.standing(task).effects[0])
+        @il.protect(
+            provider=hotel.provider,
+            intent=ROOM,
+            amount=1,
+            amends=lambda: ledger.standing(task).effects[0],
+            name="extend",
+        )
         def extend(grant: il.Grant) -> str:
             """Adds a night."""
             return hotel.book(grant, "a night")

@@ -83,13 +83,16 @@ def tools(request, hotel, bank):
         intent=lambda guest, night: il.Intent("lodging", guest, il.Span(il.day(night), il.day(night) + 1)),
         budget="trip",
         amount=lambda name: PRICES.get(name, 0),
-        before=None if queued else approve,  # A queued call cannot be asked about in time.
+        before=None if queued else approve,
+        name="book",  # A queued call cannot be asked about in time.
     )
     def book(grant, name: str, guest: str = "guest-1", night: str = "2030-05-03") -> str:
         """Books a room."""
         return hotel.book(grant, name)
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), budget="trip", amount=lambda cents: cents)
+    @il.protect(
+        provider=bank.provider, intent=il.Intent("payment"), budget="trip", amount=lambda cents: cents, name="charge"
+    )
     def charge(grant, cents: int) -> str:
         """Charges the card."""
         return bank.charge(grant.token, cents)
@@ -238,12 +241,14 @@ def test_each_answer_goes_to_its_own_question(trip, hotel, bank, by_id, protecte
     def ask_about_card():
         return interrupt("Charge?")
 
-    @il.protect(provider=hotel.provider, intent=ROOM, before=ask_about_room if protected else None)
+    @il.protect(provider=hotel.provider, intent=ROOM, before=ask_about_room if protected else None, name="book")
     def book(grant) -> str:
         """Books a room."""
         return hotel.book(grant)
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), before=ask_about_card if protected else None)
+    @il.protect(
+        provider=bank.provider, intent=il.Intent("payment"), before=ask_about_card if protected else None, name="charge"
+    )
     def charge(grant) -> str:
         """Charges the card."""
         return bank.charge(grant.token, 300)
@@ -290,7 +295,7 @@ def retried(trip, book):
 
 
 def test_injected_arguments_reach_the_tool_and_stay_out_of_the_request(trip, hotel):
-    @il.protect(provider=hotel.provider, intent=lambda guest: il.Intent("lodging", guest))
+    @il.protect(provider=hotel.provider, intent=lambda guest: il.Intent("lodging", guest), name="book")
     def book(
         grant,
         name: str,
@@ -309,7 +314,7 @@ def test_injected_arguments_reach_the_tool_and_stay_out_of_the_request(trip, hot
 
 
 def test_a_command_updates_the_state_on_a_retry_too(trip, hotel):
-    @il.protect(provider=hotel.provider, intent=ROOM)
+    @il.protect(provider=hotel.provider, intent=ROOM, name="book")
     def book(grant, name: str, runtime: ToolRuntime) -> Command:
         """Books a room."""
         message = ToolMessage(hotel.book(grant, name), tool_call_id=runtime.tool_call_id)
@@ -321,7 +326,7 @@ def test_a_command_updates_the_state_on_a_retry_too(trip, hotel):
 
 def test_a_tool_with_an_artifact(trip, hotel):
     @tool(response_format="content_and_artifact")
-    @il.protect(provider=hotel.provider, intent=ROOM)
+    @il.protect(provider=hotel.provider, intent=ROOM, name="book")
     def book(grant, name: str) -> tuple[str, bytes]:
         """Books a room."""
         return hotel.book(grant, name), b"%PDF\xff"
@@ -364,12 +369,14 @@ def test_a_long_turn_is_judged_whole(trip, tools, hotel):
 def test_no_room_is_booked_if_a_shared_card_cannot_pay_for_it(trip, ledger, task, hotel, bank):
     ledger.set_account(task, limit=299, currency="usd")
 
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging", task), exclusive=True)
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging", task), exclusive=True, name="book")
     def book(grant, name: str) -> str:
         """Books a room."""
         return hotel.book(grant, name)
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=300, accounts=lambda card: card)
+    @il.protect(
+        provider=bank.provider, intent=il.Intent("payment"), amount=300, accounts=lambda card: card, name="charge"
+    )
     def charge(grant, card: str) -> str:
         """Charges the card."""
         return bank.charge(grant.token, 300)

@@ -21,11 +21,13 @@ def test_the_late_copy_of_a_refused_replacement_cancels_nothing(ledger, task, ho
 
     monkeypatch.setattr(Cluster, "do", recording)
     with ledger.begin(task, "book") as attempt:
-        old = attempt.perform(room, hotel.book, provider=hotel.provider)
+        old = attempt.perform(room, hotel.book, provider=hotel.provider, request="a room")
     how = {"replaces": old} if names_its_base else {"if_differs": "replace"}
     with ledger.begin(task, "change") as attempt:
         with pytest.raises(il.NotFound):
-            attempt.perform(room, hotel.book, provider=hotel.provider, budget="trip", amount=100, **how)
+            attempt.perform(
+                room, hotel.book, provider=hotel.provider, budget="trip", amount=100, request="a room", **how
+            )
         ledger.set_task(task, budgets={"trip": 100})
         cluster, late, loop = claims[0]
         with pytest.raises(il.Conflict):
@@ -37,7 +39,9 @@ def test_a_step_does_not_finish_if_its_required_room_goes_while_the_finish_is_on
     ledger, task, hotel, monkeypatch
 ):
     room, send = il.Intent("lodging"), Cluster.do
-    token = ledger.run(task, "book", lambda a: a.perform(room, hotel.book, provider=hotel.provider).token)
+    token = ledger.run(
+        task, "book", lambda a: a.perform(room, hotel.book, provider=hotel.provider, request="a room").token
+    )
 
     async def overtaken(cluster, request, *rest, **options):
         if isinstance(request, pb.FinishRequest) and request.attempt.step == "confirm":
@@ -66,5 +70,7 @@ def test_the_late_copy_of_an_amount_does_not_undo_the_next(ledger, task, hotel, 
         raise TimeoutError
 
     monkeypatch.setattr(Cluster, "do", recording)
-    ledger.run(task, "book", lambda a: a.perform(il.Intent("lodging"), call, provider=hotel.provider).token)
+    ledger.run(
+        task, "book", lambda a: a.perform(il.Intent("lodging"), call, provider=hotel.provider, request="a room").token
+    )
     assert ledger.standing(task).totals["lodging"] == 250

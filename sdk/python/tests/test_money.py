@@ -22,7 +22,7 @@ class Shop:
         self.steps += 1
         attempt = self.client.begin(self.task, f"step-{self.steps}", **options)
         try:
-            made = [attempt.perform(intent, call, **terms) for intent, call, terms in calls]
+            made = [attempt.perform(intent, call, **{"request": intent.kind} | terms) for intent, call, terms in calls]
             attempt.finish()
         finally:
             attempt.release()
@@ -105,7 +105,9 @@ def test_two_chats_refund_one_return_once(ledger, task, cards):
         assert (grant.sale_receipt, grant.currency, grant.key) == (charge, "eur", item)
         return cards.pay(grant)
 
-    pay = il.protect(provider=cards.provider, intent=PAYMENT, purpose="charge", amount=300, currency="EUR")(cards.pay)
+    pay = il.protect(provider=cards.provider, intent=PAYMENT, purpose="charge", amount=300, currency="EUR", name="pay")(
+        cards.pay
+    )
     charge = ledger.run(task, "pay", lambda _: pay())
     assert len({ledger.run(task, chat, lambda _: refund("return-1", 80)) for chat in ("chat-1", "chat-2")}) == 1
     with pytest.raises(il.Differs):
@@ -198,7 +200,7 @@ def test_a_close_lists_no_mail(ledger, task):
         ledger.set_provider(provider := il.Provider(f"{task}-{kind}", nothing_to_undo=kind == "mail"))
         ledger.serve(provider)
         with ledger.begin(task, kind) as attempt:
-            attempt.perform(il.Intent(kind), lambda grant: grant.token, provider=provider, finish=True)
+            attempt.perform(il.Intent(kind), lambda grant: grant.token, provider=provider, finish=True, request="one")
     ledger.close_task(task, cancel=True, note="the trip is off")
     eventually(
         lambda: [(c.intent.kind, c.loose_ends) for c in ledger.get_task(task).open] == [("ticket", ["cancel_refused"])]
@@ -241,8 +243,18 @@ def test_what_a_node_of_0_6_would_ignore_is_refused(ledger, task, hotel, monkeyp
         ledger.begin(task, "job", input="a message")
     with ledger.begin(task, "pay") as attempt:
         with pytest.raises(il.Invalid, match="finish the upgrade"):
-            attempt.perform(il.Intent("payment"), hotel.book, provider=hotel.provider, purpose="charge", amount=1)
-        assert attempt.perform(il.Intent("payment"), hotel.book, provider=hotel.provider).receipt == "a room"
+            attempt.perform(
+                il.Intent("payment"),
+                hotel.book,
+                provider=hotel.provider,
+                purpose="charge",
+                amount=1,
+                request="the bill",
+            )
+        assert (
+            attempt.perform(il.Intent("payment"), hotel.book, provider=hotel.provider, request="the bill").receipt
+            == "a room"
+        )
 
 
 def test_a_check_repeats_a_refund_with_the_amount_of_its_grant(ledger, task):
@@ -261,7 +273,9 @@ def test_a_check_repeats_a_refund_with_the_amount_of_its_grant(ledger, task):
     ledger.serve(bank)
 
     def pay_and_refund(attempt):
-        attempt.perform(PAYMENT, lambda grant: grant.token, provider=bank, purpose="charge", amount=300)
+        attempt.perform(
+            PAYMENT, lambda grant: grant.token, provider=bank, purpose="charge", amount=300, request="the bill"
+        )
         return attempt.perform(PAYMENT, lost, provider=bank, purpose="refund", key="return-1", amount=80).claim.amount
 
     assert ledger.run(task, "refund", pay_and_refund) == 220

@@ -37,8 +37,8 @@ def test_an_agent_s_turns_and_pauses_wait_for_no_ledger(framework, silent_ledger
 
     book_room.__name__, charge.__name__ = "book", "pay"
     tools = [
-        il.protect(provider=hotel.provider, intent=stay)(book_room),
-        il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[ROOM])(charge),
+        il.protect(provider=hotel.provider, intent=stay, name="book")(book_room),
+        il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[ROOM], name="charge")(charge),
     ]
     agent = framework(task, False, tools, [[book("Harbour"), book("Station")], [pay(300)], "Done."], approved=["pay"])
     paused = agent()
@@ -56,7 +56,9 @@ def test_a_graph_waits_for_no_ledger(silent_ledger, task, hotel):
 
 def test_a_tool_is_not_shown_a_total_that_may_be_too_low(silent_ledger, task):
     def pay_for_the_room(attempt):
-        attempt.perform(il.Intent("payment"), lambda grant: len(grant.needs), provider="bank", needs=[ROOM])
+        attempt.perform(
+            il.Intent("payment"), lambda grant: len(grant.needs), provider="bank", needs=[ROOM], request="the bill"
+        )
 
     with il.Ledger(**silent_ledger) as ledger, pytest.raises(il.Invalid, match="could not find"):
         ledger.run(task, "pay", pay_for_the_room)
@@ -80,7 +82,9 @@ def test_it_books_and_pays_but_refuses_a_change(task, hotel, bank, if_differs):
         room = {"provider": hotel.provider, "request": name, "amount": 300, "if_differs": if_differs}
         attempt.perform(il.Intent(" Lodging"), lambda grant: hotel.book(grant, name), **room)
         charge = {"provider": bank.provider, "needs": [ROOM], "amount": il.total, "if_differs": "replace"}
-        attempt.perform(il.Intent("payment"), lambda grant: bank.charge(grant.token, grant.amount), **charge)
+        attempt.perform(
+            il.Intent("payment"), lambda grant: bank.charge(grant.token, grant.amount), request="the bill", **charge
+        )
 
     with il.Ledger(observe_only=True) as observer:
         observer.run(task, "book", lambda attempt: arrange(attempt, "Harbour"))
@@ -95,16 +99,18 @@ def test_a_call_that_fails_with_its_token_unread_is_listed(ledger, task, bank):
         raise TimeoutError
 
     with il.Ledger(observe_only=True) as observer, pytest.raises(TimeoutError):
-        observer.begin(task, "pay").perform(il.Intent("payment"), send_with_own_key, provider=bank.provider, amount=310)
+        observer.begin(task, "pay").perform(
+            il.Intent("payment"), send_with_own_key, provider=bank.provider, amount=310, request="the bill"
+        )
     assert [(c.state, c.search_only, c.amount) for c in ledger.get_task(task).open] == [("in_doubt", True, 310)]
     with pytest.raises(il.Unresolved), ledger.begin(task, "pay", patience=1) as retry:
-        retry.perform(il.Intent("payment"), pytest.fail, provider=bank.provider, amount=310)
+        retry.perform(il.Intent("payment"), pytest.fail, provider=bank.provider, amount=310, request="the bill")
     assert bank.total() == 310
 
 
 def test_a_call_that_may_be_a_change_is_not_made_while_the_ledger_is_down(silent_ledger, task):
     with il.Ledger(**silent_ledger) as ledger, pytest.raises(il.Unavailable):
-        ledger.begin(task, "hotel").perform(ROOM, pytest.fail, provider="hotels", if_differs="swap")
+        ledger.begin(task, "hotel").perform(ROOM, pytest.fail, provider="hotels", if_differs="swap", request="a room")
 
 
 def test_text_does_not_turn_the_mode_on():
@@ -122,7 +128,7 @@ def test_a_call_does_not_wait_for_the_approval_of_another(silent_ledger, monkeyp
         return bank.charge(grant.token, cents)
 
     book_room.__name__, charge.__name__ = "book", "pay"
-    tools = [il.protect(provider="any", intent=ROOM)(tool) for tool in (book_room, charge)]
+    tools = [il.protect(provider="any", intent=ROOM, name="tools")(tool) for tool in (book_room, charge)]
     agent = OpenAI(task, False, tools, [[book("Harbour"), pay(300)], "Done."], approved=["pay"])
     paused = agent()
     assert (agent.approvals_asked(paused), hotel.standing()) == (1, ["Harbour"])
@@ -144,7 +150,7 @@ def test_a_run_may_be_left_before_its_end(silent_ledger, task):
 
 def test_the_verdicts_on_a_finished_step_and_a_closed_task(ledger, task, hotel):
     def book_room(attempt):
-        return attempt.perform(ROOM, hotel.book, provider=hotel.provider).receipt
+        return attempt.perform(ROOM, hotel.book, provider=hotel.provider, request="a room").receipt
 
     ledger.run(task, "hotel", book_room)
     ledger.close_task(f"{task}-closed")
@@ -174,7 +180,9 @@ def test_a_receipt_or_a_result_that_cannot_be_stored_reaches_the_caller(ledger, 
     flight = {"departs": datetime.time(9, 40)}
 
     def fly(attempt):
-        return attempt.perform(ROOM, lambda _: flight, provider=hotel.provider, amount=300, finish=finish).receipt
+        return attempt.perform(
+            ROOM, lambda _: flight, provider=hotel.provider, amount=300, finish=finish, request="a room"
+        ).receipt
 
     async def finish_with_it():
         async with il.AsyncLedger(observe_only=True) as observer:
@@ -200,7 +208,7 @@ def test_its_change_of_a_budget_lands_or_fails(ledger, task):
 
 def test_a_call_that_omits_its_token_is_logged(task, hotel, caplog):
     with il.Ledger(observe_only=True) as observer, observer.begin(task, "hotel") as attempt:
-        attempt.perform(ROOM, lambda _: "a room", provider=hotel.provider)
-        attempt.perform(il.Intent("seat"), hotel.book, provider=hotel.provider)
+        attempt.perform(ROOM, lambda _: "a room", provider=hotel.provider, request="a room")
+        attempt.perform(il.Intent("seat"), hotel.book, provider=hotel.provider, request="a room")
         eventually(lambda: observer.observed == {"granted": 2})
     assert caplog.text.count("no_token") == 1

@@ -29,22 +29,26 @@ def writes(monkeypatch):
 
 
 def test_only_a_provider_that_repeats_costs_a_mark(ledger, task, hotel, bank, writes):
-    book = il.protect(provider=hotel.provider.name, intent=ROOM)(hotel.book)
+    book = il.protect(provider=hotel.provider.name, intent=ROOM, name="book")(hotel.book)
     assert ledger.step(task, "hotel").call(book, "the Harbour") == "the Harbour"
     assert writes == ["Begin", "Commit"]
-    ledger.step(task, "pay").perform(il.Intent("payment"), lambda g: bank.charge(g.token, 5), provider=bank.provider)
+    ledger.step(task, "pay").perform(
+        il.Intent("payment"), lambda g: bank.charge(g.token, 5), provider=bank.provider, request="the bill"
+    )
     assert writes[2:] == ["Begin", "Mark", "Commit"]
 
 
 def test_an_activity_that_is_a_protected_tool_takes_two_writes(ledger, task, hotel, writes):
-    activity = as_step(ledger, task=task, step="hotel")(il.protect(provider=hotel.provider, intent=ROOM)(hotel.book))
+    activity = as_step(ledger, task=task, step="hotel")(
+        il.protect(provider=hotel.provider, intent=ROOM, name="activity")(hotel.book)
+    )
     assert ActivityEnvironment().run(activity, "the Harbour") == "the Harbour"
     assert writes == ["Begin", "Commit"]
     assert ActivityEnvironment().run(activity, "the Station") == "the Harbour"
 
 
 def test_another_decorator_runs_before_the_claim(ledger, task, hotel):
-    book = il.protect(provider=hotel.provider, intent=ROOM)(hotel.book)
+    book = il.protect(provider=hotel.provider, intent=ROOM, name="book")(hotel.book)
 
     @functools.wraps(book)
     def checked(room):
@@ -54,7 +58,7 @@ def test_another_decorator_runs_before_the_claim(ledger, task, hotel):
 
 
 def test_a_fenced_call_without_its_token_is_listed(ledger, task, hotel):
-    ledger.step(task, "hotel").perform(ROOM, lambda _: "sold out", provider=hotel.provider)
+    ledger.step(task, "hotel").perform(ROOM, lambda _: "sold out", provider=hotel.provider, request="a room")
     assert [claim.loose_ends for claim in ledger.get_task(task).open] == [["contradicted"]]
 
 
@@ -71,7 +75,7 @@ def test_an_unanswered_begin_holds_no_slot(ledger, task, monkeypatch):
     async def main():
         async with il.AsyncLedger() as client:
             step = client.step(task, "hotel", lease=600)
-            booking = asyncio.create_task(step.perform(ROOM, pytest.fail, provider=task))
+            booking = asyncio.create_task(step.perform(ROOM, pytest.fail, provider=task, request="a room"))
             assert await asyncio.to_thread(granted.wait, 30)
             assert len(ledger.get_task(task).open) == 1
             booking.cancel()
@@ -84,7 +88,7 @@ def test_an_unanswered_begin_holds_no_slot(ledger, task, monkeypatch):
 
 def test_its_tool_runs_in_its_attempt(ledger, task, hotel):
     def book(grant):
-        il.Attempt.current().perform(il.Intent("taxi"), hotel.book, provider=hotel.provider)
+        il.Attempt.current().perform(il.Intent("taxi"), hotel.book, provider=hotel.provider, request="a room")
         return hotel.book(grant, il.Attempt.current().step)
 
     async def abook(grant):
@@ -92,9 +96,11 @@ def test_its_tool_runs_in_its_attempt(ledger, task, hotel):
 
     async def main():
         async with il.AsyncLedger() as client:
-            return await client.step(task, "dinner").perform(il.Intent("dinner"), abook, provider=hotel.provider)
+            return await client.step(task, "dinner").perform(
+                il.Intent("dinner"), abook, provider=hotel.provider, request="a room"
+            )
 
     for _ in range(2):
-        assert ledger.step(task, "hotel").perform(ROOM, book, provider=hotel.provider) == "hotel"
+        assert ledger.step(task, "hotel").perform(ROOM, book, provider=hotel.provider, request="a room") == "hotel"
         assert asyncio.run(main()) == "a window"
     assert len(hotel.rooms) == 3

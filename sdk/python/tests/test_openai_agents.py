@@ -19,7 +19,7 @@ BOTH = [("book", {}), ("pay", {})]
 
 @pytest.fixture
 def book(hotel):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     def book(grant: il.Grant) -> str:
         return hotel.book(grant)
 
@@ -28,7 +28,7 @@ def book(hotel):
 
 @pytest.fixture
 def pay(bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"))
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")
     def pay(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 
@@ -87,7 +87,7 @@ def test_a_sub_agents_turn_waits_as_a_whole(planner, task, book, pay, hotel, ban
 
 @pytest.mark.parametrize("sold_out", [True, False])
 def test_a_sub_agents_failure_stops_the_turn_that_called_it(planner, task, pay, hotel, bank, sold_out):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     def book(grant: il.Grant) -> str:
         if sold_out:
             raise il.Declined("sold out")
@@ -112,7 +112,7 @@ def test_a_protected_tool_must_come_through_agent_tools(planner, pay, bank):
 
 
 def test_a_timeout_is_a_failed_call_though_the_charge_lands(planner, hotel):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     async def book(grant: il.Grant) -> str:
         hotel.book(grant)
         await asyncio.Event().wait()

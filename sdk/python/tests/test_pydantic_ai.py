@@ -17,7 +17,7 @@ from intentledger.pydantic_ai import run_agent
 
 @pytest.fixture
 def book(hotel):
-    @il.protect(provider=hotel.provider, intent=lambda guest: il.Intent("lodging", guest))
+    @il.protect(provider=hotel.provider, intent=lambda guest: il.Intent("lodging", guest), name="book")
     def book(grant: il.Grant, guest: str = "ann") -> str:
         if guest == "nobody":
             raise il.Declined("sold out")
@@ -28,7 +28,7 @@ def book(hotel):
 
 @pytest.fixture
 def pay(bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"))
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")
     def pay(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 
@@ -64,7 +64,7 @@ def test_a_stream_that_ends_on_a_preamble_does_not_finish_the_step(task, book):
 def test_a_blocking_call_that_lands_after_its_timeout_has_failed(task, ledger, hotel):
     told = threading.Event()
 
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     def book(grant: il.Grant) -> str:
         told.wait(30)
         return hotel.book(grant)
@@ -82,7 +82,7 @@ def test_a_blocking_call_that_lands_after_its_timeout_has_failed(task, ledger, h
 
 
 def test_a_pause_is_found_though_its_store_has_reordered_the_arguments(task, hotel):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     def book(grant: il.Grant, guest: str, at: str) -> str:
         return hotel.book(grant, guest)
 

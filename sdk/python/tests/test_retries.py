@@ -3,6 +3,7 @@
 import asyncio
 import pickle
 from contextlib import suppress
+from functools import partial
 
 import pytest
 
@@ -231,13 +232,13 @@ def test_an_old_workers_shorter_bound_changes_nothing(ledger, task, caplog):
 
 @pytest.mark.parametrize("if_differs", ["refuse", "swap"])
 def test_another_tool_with_the_same_arguments_is_another_call(ledger, task, hotel, if_differs):
-    protect = il.protect(provider=hotel.provider, intent=ROOM, if_differs=if_differs)
+    protect = partial(il.protect, provider=hotel.provider, intent=ROOM, if_differs=if_differs)
 
-    @protect
+    @protect(name="book_single")
     def book_single(grant, name):
         return hotel.book(grant, f"a single at {name}")
 
-    @protect
+    @protect(name="book_suite")
     def book_suite(grant, name):
         return hotel.book(grant, f"a suite at {name}")
 
@@ -251,7 +252,7 @@ def test_another_tool_with_the_same_arguments_is_another_call(ledger, task, hote
 def test_tools_that_give_the_same_request_make_the_same_call(ledger, task, hotel):
     protect = il.protect(provider=hotel.provider, intent=ROOM, request=lambda name: {"name": name})
 
-    @il.protect(provider=hotel.provider, intent=ROOM)
+    @il.protect(provider=hotel.provider, intent=ROOM, name="book")
     def book(grant, name):
         return hotel.book(grant, name)
 
@@ -279,7 +280,9 @@ def test_a_charge_does_not_overtake_the_guard_of_the_hotel_beside_it(ledger, tas
 
         patience = 1 if guard_awaits_charge else 60
         async with il.AsyncLedger() as client, await client.begin(task, "book", patience=patience) as attempt:
-            paying = asyncio.create_task(attempt.perform(Intent("payment"), charge, provider=bank.provider))
+            paying = asyncio.create_task(
+                attempt.perform(Intent("payment"), charge, provider=bank.provider, request="the bill")
+            )
             return await asyncio.gather(book_suite(), paying, return_exceptions=True)
 
     with ledger.begin(task, "book") as attempt:
@@ -288,12 +291,15 @@ def test_a_charge_does_not_overtake_the_guard_of_the_hotel_beside_it(ledger, tas
 
 
 def test_a_guards_own_call_does_not_wait_for_it(ledger, task, hotel, bank):
-    @il.protect(provider=bank.provider, intent=Intent("deposit"))
+    @il.protect(provider=bank.provider, intent=Intent("deposit"), name="deposit")
     def deposit(grant):
         return bank.charge(grant.token, 50)
 
     @il.protect(
-        provider=hotel.provider, intent=ROOM, before=lambda: not il.Attempt.current().earlier or bool(deposit())
+        provider=hotel.provider,
+        intent=ROOM,
+        before=lambda: not il.Attempt.current().earlier or bool(deposit()),
+        name="book",
     )
     def book(grant):
         return hotel.book(grant)
@@ -309,13 +315,13 @@ def test_a_deposit_in_the_guard_of_a_repeated_charge_does_not_overtake_the_hotel
 
     async def retry():
         async def deposit():
-            await attempt.perform(Intent("deposit"), call, provider=bank.provider)
+            await attempt.perform(Intent("deposit"), call, provider=bank.provider, request="one")
 
         async def guard():
             await asyncio.wait([paying])
 
-        charge = il.protect(provider=bank.provider, intent=Intent("payment"), before=deposit)(call)
-        suite = il.protect(provider=hotel.provider, intent=ROOM, before=guard)(call)
+        charge = il.protect(provider=bank.provider, intent=Intent("payment"), before=deposit, name="charge")(call)
+        suite = il.protect(provider=hotel.provider, intent=ROOM, before=guard, name="suite")(call)
         async with il.AsyncLedger() as client, await client.begin(task, "book", patience=1) as attempt:
             paying = asyncio.create_task(charge())
             return await asyncio.gather(suite(), paying, return_exceptions=True)
@@ -336,8 +342,12 @@ def test_a_charge_is_priced_after_the_change_that_it_waits_for(ledger, task, boo
     async def retry():
         async with il.AsyncLedger() as client, await client.begin(task, "book") as attempt:
             await asyncio.gather(
-                attempt.perform(ROOM, room, provider=hotel.provider, amount=900, if_differs="replace"),
-                attempt.perform(Intent("payment"), pay, provider=bank.provider, needs=[ROOM], amount=il.total),
+                attempt.perform(
+                    ROOM, room, provider=hotel.provider, amount=900, if_differs="replace", request="a room"
+                ),
+                attempt.perform(
+                    Intent("payment"), pay, provider=bank.provider, needs=[ROOM], amount=il.total, request="the bill"
+                ),
             )
 
     with ledger.begin(task, "book") as attempt:

@@ -29,7 +29,7 @@ def test_the_history_has_every_event_in_order_over_several_pages(ledger, task, h
 
 
 def test_a_close_cancels_the_effects_and_the_first_one_stands(ledger, task, hotel):
-    ledger.run(task, "plan", lambda a: a.perform(ROOM, hotel.book, provider=hotel.provider).token)
+    ledger.run(task, "plan", lambda a: a.perform(ROOM, hotel.book, provider=hotel.provider, request="a room").token)
     with pytest.raises(il.Invalid, match="note"):
         ledger.close_task(task, cancel=True)
     for _ in range(2):

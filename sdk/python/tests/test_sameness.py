@@ -1,9 +1,7 @@
 """Which calls with equal arguments are one call: of tools that share a name, and with equal decimals."""
 
 import dataclasses
-import enum
 import functools
-import json
 import uuid
 from decimal import Decimal
 
@@ -20,17 +18,8 @@ from intentledger.langgraph import run_graph, tool_node
 ROOM = il.Intent("lodging")
 
 
-class Size(enum.Enum):
-    SINGLE, SUITE = 1, 2
-
-
-@dataclasses.dataclass(frozen=True)
-class Cabin:
-    beds: int
-
-
 def tool_for(hotel, size, **options):
-    @il.protect(provider=hotel.provider, intent=ROOM, **options)
+    @il.protect(provider=hotel.provider, intent=ROOM, **options or {"name": "book"})
     def book(grant: il.Grant, name: str) -> str:
         """Book a room."""
         return hotel.book(grant, f"{size} at {name}")
@@ -38,47 +27,79 @@ def tool_for(hotel, size, **options):
     return book
 
 
+def single_room_tool(hotel):
+    @il.protect(provider=hotel.provider, intent=ROOM)
+    def book(grant: il.Grant, name: str) -> str:
+        """Book a single room."""
+        return grant.token and f"single at {name}"
+
+    return book
+
+
+def double_room_tool(hotel):
+    @il.protect(provider=hotel.provider, intent=ROOM)
+    def book(grant: il.Grant, name: str) -> str:
+        """Book a double room."""
+        return grant.token and f"double at {name}"
+
+    return book
+
+
+def closure_over(choice):
+    def book(grant):
+        return choice["hotel"]
+
+    return book
+
+
+def logged(function):
+    return functools.wraps(function)(lambda *args, **kwargs: function(*args, **kwargs))
+
+
 class Desk:
-    def __init__(self, hotel, size):
-        self.hotel, self.size = hotel, size
+    def book(self, grant):
+        return grant.token
 
-    def book(self, grant, name):
-        return self.hotel.book(grant, self.size)
+    @logged
+    def book_and_log(self, grant):
+        return grant.token
 
 
-SIZES = {
-    "text read at run time": json.loads('["single", "suite"]'),
-    "number": (1, 2),
-    "enum": list(Size),
-    "frozen dataclass": (Cabin(1), Cabin(2)),
-    "attribute": ("single", "suite"),
+UNSTATED = {
+    "closes over `choice`": closure_over({"hotel": "Harbour"}),
+    "book closes over": logged(closure_over({"hotel": "Harbour"})),
+    "book belongs to an object": Desk().book,
+    "book_and_log belongs to an object": Desk().book_and_log,
+    "has no name": lambda grant: grant.token,
 }
 
 
-@pytest.mark.parametrize("kind", SIZES)
-def test_two_tools_with_one_name_do_not_pass_for_each_other(ledger, task, hotel, kind):
-    def make(size):
-        if kind == "attribute":
-            return il.protect(provider=hotel.provider, intent=ROOM, if_differs="swap")(Desk(hotel, size).book)
-        return tool_for(hotel, size, if_differs="swap")
+@pytest.mark.parametrize("why", UNSTATED)
+def test_a_tool_that_may_hide_a_choice_is_refused_as_it_is_defined(why):
+    protect = functools.partial(il.protect, provider="hotels", intent=ROOM)
+    with pytest.raises(TypeError, match=f"{why}.*`request`.*`name`"):
+        protect()(UNSTATED[why])
+    for stated in {"name": "book"}, {"request": lambda: "Harbour"}, {"purpose": "capture"}:
+        protect(**stated)(UNSTATED[why])
 
-    first, second = SIZES[kind]
+
+def test_a_factorys_tools_differ_by_their_requests(ledger, task, hotel):
+    def book(size):
+        return tool_for(hotel, size, request=lambda name: [name, size])("Harbour")
+
     with ledger.begin(task, "book"):
-        room = make(first)("Harbour")
-    with pytest.raises(il.Differs, match="another tool"):
-        ledger.run(task, "book", lambda _: make(second)("Harbour"))
-    assert [ledger.run(task, "book", lambda _: make(first)("Harbour"))] == hotel.standing() == [room]
+        room = book("single")
+    with pytest.raises(il.Differs):
+        ledger.run(task, "book", lambda _: book("suite"))
+    assert [ledger.run(task, "book", lambda _: book("single"))] == hotel.standing() == [room]
 
 
 def test_two_definitions_with_one_name_do_not_pass_for_each_other(ledger, task, hotel):
-    protect = il.protect(provider=hotel.provider, intent=ROOM)
-    single = protect(lambda grant: hotel.book(grant, "a single"))
-    suite = protect(lambda grant: hotel.book(grant, "a suite"))
     with ledger.begin(task, "book"):
-        single()
+        room = single_room_tool(hotel)("Harbour")
     with pytest.raises(il.Invalid, match="another function"):
-        ledger.run(task, "book", lambda _: suite())
-    assert ledger.run(task, "book", lambda _: single()) == "a single"
+        ledger.run(task, "book", lambda _: double_room_tool(hotel)("Harbour"))
+    assert ledger.run(task, "book", lambda _: single_room_tool(hotel)("Harbour")) == room
 
 
 @pytest.mark.parametrize("stated", [{"name": "book"}, {"request": lambda name: name}], ids=["name", "request"])
@@ -94,60 +115,30 @@ def test_a_name_matches_what_was_stored_under_the_functions_name(ledger, task, h
     assert ledger.run(task, "book", lambda _: tool_for(hotel, "single", name="book")("Harbour")) == "a room"
 
 
-def test_a_call_with_no_request_repeats_only_its_own_steps(ledger, task, hotel):
-    def book(attempt):
-        return attempt.perform(ROOM, hotel.book, provider=hotel.provider).receipt
+@pytest.mark.parametrize("observe_only", [False, True])
+def test_a_call_with_no_request_is_refused_in_its_first_run(task, hotel, observe_only):
+    with il.Ledger(observe_only=observe_only) as ledger:
+        for work in (
+            lambda attempt: attempt.perform(ROOM, hotel.book, provider=hotel.provider),
+            lambda attempt: attempt.perform_all([il.Item(ROOM, request=None)], list, provider=hotel.provider),
+        ):
+            with pytest.raises(il.Invalid, match="`request`"):
+                ledger.run(task, "book", work)
+        with pytest.raises(il.Invalid, match="`request`"):
+            ledger.step(task, "book").perform(ROOM, hotel.book, provider=hotel.provider)
+    assert hotel.standing() == []
+
+
+def test_a_retry_is_judged_by_its_request_and_not_by_its_function(ledger, task, hotel):
+    def book(attempt, job):
+        return attempt.perform(ROOM, lambda g: hotel.book(g, str(job)), provider=hotel.provider, request=job["hotel"])
 
     with ledger.begin(task, "book") as attempt:
-        assert book(attempt) == book(attempt) == "a room"
-    assert ledger.run(task, "book", book) == "a room"
-    with pytest.raises(il.Differs, match="request"):
-        ledger.run(task, "change", book)
-
-
-@pytest.mark.parametrize("bind", ["closure", "partial"])
-def test_a_retry_with_no_request_that_chooses_anew_is_refused(ledger, task, hotel, bind):
-    def book(attempt, room):
-        call = functools.partial(hotel.book, room=room) if bind == "partial" else lambda grant: hotel.book(grant, room)
-        return attempt.perform(ROOM, call, provider=hotel.provider).receipt
-
+        first = book(attempt, {"hotel": "Harbour", "delivery": 1})
     with ledger.begin(task, "book") as attempt:
-        book(attempt, "Harbour")
-    with pytest.raises(il.Differs):
-        ledger.run(task, "book", lambda attempt: book(attempt, "Station"))
-    assert ledger.run(task, "book", lambda attempt: book(attempt, "Harbour")) == "Harbour"
-
-
-def test_two_calls_of_one_attempt_with_no_request_do_not_count_as_one(ledger, task, hotel):
-    with ledger.begin(task, "book") as attempt:
-        attempt.perform(ROOM, lambda grant: hotel.book(grant, "Harbour"), provider=hotel.provider)
-        with pytest.raises(il.Invalid, match="request"):
-            attempt.perform(ROOM, lambda grant: hotel.book(grant, "Station"), provider=hotel.provider)
-
-
-@dataclasses.dataclass
-class Choice:
-    hotel: str
-
-
-@pytest.mark.parametrize("holding", [lambda name: {"stay": {"hotel": name}}, lambda name: [name], Choice])
-@pytest.mark.parametrize("as_tool", [False, True])
-def test_two_calls_of_one_attempt_whose_choice_is_in_a_container_are_not_one(ledger, task, hotel, holding, as_tool):
-    sent = []
-
-    def book(choice):
-        def send(grant):
-            sent.append(str(choice))
-            return hotel.book(grant, str(choice))
-
-        if as_tool:
-            return il.protect(provider=hotel.provider, intent=ROOM)(send)()
-        return attempt.perform(ROOM, send, provider=hotel.provider).receipt
-
-    with ledger.begin(task, "book") as attempt:
-        assert [book(holding("Harbour"))] == [book(holding("Harbour"))] == sent
-        with pytest.raises(il.Invalid, match="`choice`"):
-            book(holding("Station"))
+        with pytest.raises(il.Differs):
+            book(attempt, {"hotel": "Station", "delivery": 2})
+        assert book(attempt, {"hotel": "Harbour", "delivery": 2}).token == first.token
 
 
 class Payer(pydantic.BaseModel):
@@ -196,7 +187,7 @@ def graph_calling(ledger, task, tools, name):
 @pytest.mark.parametrize("framework", [OpenAI, Pydantic, None], ids=["OpenAI", "Pydantic", "LangGraph"])
 def test_an_agent_tells_a_factorys_tools_apart_by_the_names_that_its_model_sees(ledger, task, hotel, framework):
     def told(name):
-        tools = [tool_for(hotel, [beds]) for beds in (1, 2)]
+        tools = [single_room_tool(hotel), double_room_tool(hotel)]
         tools[0].__name__, tools[1].__name__ = "book_single", "book_double"
         if framework is None:
             return graph_calling(ledger, task, tools, name)
@@ -208,15 +199,15 @@ def test_an_agent_tells_a_factorys_tools_apart_by_the_names_that_its_model_sees(
             framework(task, False, tools, [[(name, {"name": "Harbour"})], crash])()
         return crashed.value.args[0]
 
-    assert told("book_single") == "[1] at Harbour"
+    assert told("book_single") == "single at Harbour"
     assert told("book_double").startswith("Not done")
-    assert told("book_single") == "[1] at Harbour"
+    assert told("book_single") == "single at Harbour"
 
 
 def test_one_function_that_is_offered_twice_is_one_tool(ledger, task, hotel):
     def reserve(grant: il.Grant, name: str) -> str:
         """Book a room."""
-        return hotel.book(grant, name)
+        return grant.token and name
 
     tools = [il.protect(provider=hotel.provider, intent=ROOM, if_differs=how)(reserve) for how in ("refuse", "swap")]
     tools[0].__name__, tools[1].__name__ = names = "book_room", "change_room"
@@ -235,7 +226,7 @@ class Quote:
 
 @pytest.mark.parametrize("priced", [Decimal, lambda p: Stay(prices=["1", p]), lambda p: Quote({3: Decimal(p)})])
 def test_equal_decimals_are_one_call(ledger, task, hotel, priced):
-    book = tool_for(hotel, "a room", if_differs="replace")
+    book = tool_for(hotel, "a room", name="book", if_differs="replace")
     with ledger.begin(task, "book"):
         room = book(priced("300"))
     with ledger.begin(task, "book"):
@@ -257,7 +248,7 @@ def test_an_observer_judges_tools_and_decimals_as_protection_does(task, hotel):
     def hold(grant, name):
         return grant.token
 
-    book, book_suite = tool_for(hotel, "single"), tool_for(hotel, "suite")
+    book, book_suite = tool_for(hotel, "single"), tool_for(hotel, "suite", name="book_suite")
     with il.Ledger(observe_only=True) as observer:
         for tool, price in (book, "300"), (book, "300.0"), (book_suite, "300"), (hold, "300"):
             with observer.begin(task, "book"):

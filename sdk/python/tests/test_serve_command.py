@@ -33,7 +33,12 @@ def test_it_checks_a_call_while_no_worker_is_up(ledger, task, folder, name):
     with subprocess.Popen([*COMMAND, "--set", name], cwd=folder, stdout=subprocess.PIPE, text=True) as command:
         try:
             assert command.stdout.readline() == f"serving {task}\n"
-            assert ledger.begin(task, "book").perform(il.Intent("lodging"), time_out, provider=task).receipt == "found"
+            assert (
+                ledger.begin(task, "book")
+                .perform(il.Intent("lodging"), time_out, provider=task, request="a room")
+                .receipt
+                == "found"
+            )
         finally:
             command.terminate()
     assert command.returncode == 0

@@ -35,7 +35,7 @@ def pair(binary, tmp_path):
 
 
 def book(attempt, night):
-    attempt.perform(Intent(night), lambda _: "a room", provider="hotel")
+    attempt.perform(Intent(night), lambda _: "a room", provider="hotel", request="a room")
 
 
 @pytest.mark.parametrize("streams", [True, False])

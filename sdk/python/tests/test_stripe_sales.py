@@ -246,7 +246,9 @@ def test_the_events_of_an_observed_charge_are_recorded(shop, server):
     with il.Ledger(observe_only=True) as observer:
         terms = {"purpose": "charge", "amount": 300, "currency": "eur", "request": CARD}
         observer.run(
-            shop.task, "pay", lambda a: a.perform(PAYMENT, shop.cards.send, provider=shop.cards.provider, **terms).token
+            shop.task,
+            "pay",
+            lambda a: a.perform(PAYMENT, shop.cards.send, provider=shop.cards.provider, **terms).token,
         )
         eventually(lambda: shop.ledger.entries(shop.task))
     server.refund({"payment_intent": "pi_1", "amount": 80})

@@ -57,7 +57,7 @@ def async_agent(hotels, names, lease=600):
     async def agent(ledger, hotel):
         task, step, intent = names(hotel)
 
-        @il.protect(provider=hotels.provider, intent=intent, if_differs="keep")
+        @il.protect(provider=hotels.provider, intent=intent, if_differs="keep", name="book")
         async def book(grant, hotel):
             return hotels.act(grant.token, hotel)
 
@@ -101,7 +101,12 @@ def test_the_run_halts_exactly_at_its_point(local, hotels, task, fault, at, made
     def agent(ledger, guests):
         with ledger.begin(task, "rooms") as attempt:
             for guest in guests:
-                attempt.perform(il.Intent("lodging", guest), lambda g: hotels.act(g.token, 0), provider=hotels.provider)
+                attempt.perform(
+                    il.Intent("lodging", guest),
+                    lambda g: hotels.act(g.token, 0),
+                    provider=hotels.provider,
+                    request="a room",
+                )
             return len(hotels.standing()), [claim.state for claim in attempt.earlier].count("committed")
 
     assert getattr(local, fault)(agent, ["a", "b", "c"], [], at=at, call=2) == (made, committed)
@@ -128,7 +133,9 @@ def test_a_frozen_run_makes_its_call_after_the_retry(local, hotels, task):
             events.append(f"sent {hotel}")
             return hotels.act(token, hotel)
 
-        return ledger.run(task, "hotel", lambda a: a.perform(LODGING, book, provider=hotels.provider).receipt)
+        return ledger.run(
+            task, "hotel", lambda a: a.perform(LODGING, book, provider=hotels.provider, request="a room").receipt
+        )
 
     local.freeze_and_retry(agent, "Harbour", "Station", at="before_call")
     assert events == ["sent Station", "sent Harbour"]
@@ -142,7 +149,7 @@ def test_a_provider_that_is_only_searched_takes_a_call_that_outlasts_its_bound(l
     rooms = {}
     local.serve(il.Provider(task, check=il.checks.lookup(lambda claim: rooms.get(claim.token)), late_call_bound=0.1))
 
-    @il.protect(provider=task, intent=LODGING)
+    @il.protect(provider=task, intent=LODGING, name="book")
     def book(grant, hotel):
         return rooms.setdefault(grant.token, hotel)
 
@@ -216,14 +223,18 @@ def test_a_step_that_is_never_retried_is_listed_as_dead(local, hotels, task, fau
 
 @pytest.mark.parametrize("fault", FAULTS)
 def test_a_retry_with_a_lower_rank_is_fenced(local, hotels, task, fault):
-    book = il.protect(provider=hotels.provider, intent=LODGING)(lambda grant: hotels.act(grant.token, "a room"))
+    book = il.protect(provider=hotels.provider, intent=LODGING, name="book")(
+        lambda grant: hotels.act(grant.token, "a room")
+    )
     with pytest.raises(il.Fenced):
         getattr(local, fault)(lambda ledger, rank: ledger.run(task, "hotel", lambda _: book(), rank=rank), 2, 1)
 
 
 @pytest.mark.parametrize("fault", FAULTS)
 def test_a_run_that_halts_on_a_thread_halts_its_event_loop(local, hotels, task, fault):
-    book = il.protect(provider=hotels.provider, intent=LODGING)(lambda grant: hotels.act(grant.token, "a room"))
+    book = il.protect(provider=hotels.provider, intent=LODGING, name="book")(
+        lambda grant: hotels.act(grant.token, "a room")
+    )
     loops, ran = [], threading.Event()
 
     async def book_on_a_thread():
@@ -241,7 +252,9 @@ def test_a_run_that_halts_on_a_thread_halts_its_event_loop(local, hotels, task, 
 
 
 def test_a_crashed_step_with_a_rank_is_listed(local, hotels, task):
-    book = il.protect(provider=hotels.provider, intent=LODGING)(lambda grant: hotels.act(grant.token, "a room"))
+    book = il.protect(provider=hotels.provider, intent=LODGING, name="book")(
+        lambda grant: hotels.act(grant.token, "a room")
+    )
 
     def agent(ledger, is_retry):
         return is_retry or ledger.run(task, "hotel", lambda _: book(), rank=1)
@@ -276,7 +289,7 @@ def test_a_run_that_halts_on_a_thread_halts_the_agents_own(local, hotels, task, 
 
 def test_a_batch_is_one_call(local, hotels, task):
     def agent(ledger, hotel):
-        items = [il.Item(il.Intent("lodging", guest)) for guest in ("a", "b")]
+        items = [il.Item(il.Intent("lodging", guest), request="a room") for guest in ("a", "b")]
         with ledger.begin(task, "rooms") as attempt:
             attempt.perform_all(items, lambda grants: [hotels.act(g.token, hotel) for g in grants], provider=name)
 

@@ -24,7 +24,7 @@ def book(grant):
     tracer.start_span("http").end()
 
 def work(attempt):
-    done = attempt.perform(il.Intent("lodging"), book, provider=sys.argv[2])
+    done = attempt.perform(il.Intent("lodging"), book, provider=sys.argv[2], request="a room")
     assert done.claim.trace_id == f"{root.get_span_context().trace_id:032x}"
     try:
         attempt.perform(il.Intent("lodging"), book, provider=sys.argv[2], request="a suite")
@@ -52,7 +52,10 @@ def test_spans_join_the_callers_trace_and_the_claim_keeps_its_id(task, hotel):
 
 def test_without_a_tracer_a_claim_has_no_trace_id(ledger, task, hotel):
     with ledger.begin(task, "hotel") as attempt:
-        assert attempt.perform(Intent("lodging"), hotel.book, provider=hotel.provider).claim.trace_id == ""
+        assert (
+            attempt.perform(Intent("lodging"), hotel.book, provider=hotel.provider, request="a room").claim.trace_id
+            == ""
+        )
 
 
 def test_a_step_waits_for_an_import_that_another_thread_has_begun(tmp_path, monkeypatch):

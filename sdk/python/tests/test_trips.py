@@ -128,7 +128,7 @@ def test_replaces_cancels_first_and_says_so_if_it_then_fails(attempt, make, hote
     may, june = (il.Intent("lodging", span=il.Span(day, day + 3)) for day in (0, 30))
     old = make(attempt, "May", may)
     with pytest.raises(il.NotPerformed) as refusal:
-        attempt.perform(june, decline, provider=hotel.provider, replaces=old)
+        attempt.perform(june, decline, provider=hotel.provider, replaces=old, request="a room")
     assert [(c.receipt, c.state) for c in refusal.value.cancelled] == [("May", "compensated")]
     new = make(attempt, "June", june, replaces=old.token)
     assert (new.claim.follows, hotel.standing()) == ((old.token, "replace"), ["June"])
@@ -137,7 +137,7 @@ def test_replaces_cancels_first_and_says_so_if_it_then_fails(attempt, make, hote
 def test_a_swap_books_first_and_keeps_the_old_room_if_the_new_is_full(attempt, make, hotel):
     make(attempt, "Harbour")
     with pytest.raises(il.NotPerformed) as refusal:
-        attempt.perform(ROOM, decline, provider=hotel.provider, if_differs="swap")
+        attempt.perform(ROOM, decline, provider=hotel.provider, if_differs="swap", request="a room")
     assert (refusal.value.cancelled, hotel.standing()) == ((), ["Harbour"])
     during = make(attempt, "Station", answer=lambda *_: hotel.standing(), if_differs="swap").receipt
     assert (during, hotel.standing()) == (["Harbour", "Station"], ["Station"])
@@ -163,7 +163,7 @@ def test_a_retry_may_change_its_own_change(client, task, make, hotel):
 
 def test_a_swap_whose_old_effect_is_kept_says_that_both_stand(ledger, attempt, make, hotel):
     strict = change(ledger, hotel.provider, cancel=lambda _: il.Finding("kept"))
-    attempt.perform(ROOM, lambda _: "Harbour", provider=strict)
+    attempt.perform(ROOM, lambda _: "Harbour", provider=strict, request="a room")
     with pytest.raises(il.Kept) as refusal:
         make(attempt, "Station", if_differs="swap")
     assert [(c.receipt, c.state) for c in refusal.value.claims] == [("Harbour", "duplicate")]
@@ -176,7 +176,9 @@ def test_a_pending_swap_keeps_the_old_room_until_the_last_word(ledger, task, att
     slow = change(ledger, hotel.provider, check=lambda _: il.Finding("pending", "Station"))
     make(attempt, "Harbour")
     with ThreadPoolExecutor() as pool:
-        swap = pool.submit(attempt.perform, ROOM, lambda _: il.Pending("Station"), provider=slow, if_differs="swap")
+        swap = pool.submit(
+            attempt.perform, ROOM, lambda _: il.Pending("Station"), provider=slow, request="Station", if_differs="swap"
+        )
         eventually(lambda: any(c.pending for c in ledger.get_task(task).open))
         assert hotel.standing() == ["Harbour"]
         ledger.report(ledger.get_task(task).open[0].token, word)
@@ -245,8 +247,8 @@ def test_a_webhook_may_overtake_the_call(ledger, attempt, hotel, then):
         return call
 
     with pytest.raises(il.NotPerformed):
-        attempt.perform(CHARGE, call_after("ended"), provider=hotel.provider)
-    paid = attempt.perform(CHARGE, call_after("confirmed"), provider=hotel.provider)
+        attempt.perform(CHARGE, call_after("ended"), provider=hotel.provider, request="the bill")
+    paid = attempt.perform(CHARGE, call_after("confirmed"), provider=hotel.provider, request="the bill")
     assert (paid.receipt, paid.pending) == ("early", False)
 
 
@@ -278,7 +280,7 @@ def test_an_idempotent_check_says_pending_and_a_later_search_ends_it(ledger, tas
     check = il.checks.idempotent(lambda c: repeats.append(c) or il.Pending("debit"), key_life=3600, search=search)
     bank = change(ledger, hotel.provider, check=check, pending_check=0.1)
 
-    debit = attempt.perform(CHARGE, lost, provider=bank)
+    debit = attempt.perform(CHARGE, lost, provider=bank, request="the bill")
     assert (debit.receipt, debit.pending) == ("debit", True)
     searched.set()
     eventually(lambda: ledger.standing(task).effects == [])
@@ -300,10 +302,12 @@ def test_a_protected_tool_is_pending_until_it_is_confirmed(ledger, task, hotel):
 def test_a_pending_receipt_never_passes_for_final(ledger, task, hotel):
     bank = change(ledger, hotel.provider, check=lambda _: il.Finding("exists", il.Pending("debit")))
     with ledger.begin(task, "checked") as attempt:
-        assert attempt.perform(ROOM, lost, provider=bank).pending
+        assert attempt.perform(ROOM, lost, provider=bank, request="a room").pending
 
     def pay(attempt):
-        return attempt.perform(CHARGE, lambda _: il.Pending("debit"), provider=bank, finish=True).pending
+        return attempt.perform(
+            CHARGE, lambda _: il.Pending("debit"), provider=bank, finish=True, request="the bill"
+        ).pending
 
     assert ledger.run(task, "pay", pay) is True
 
@@ -318,7 +322,9 @@ def test_a_caller_that_gives_up_leaves_no_grant_behind(ledger, task, make, hotel
             if what == "batch":
                 asked = attempt.perform_all(seats("ann", "bob", needs=[visa]), pytest.fail, provider=hotel.provider)
             else:
-                asked = attempt.perform(ROOM, pytest.fail, provider=hotel.provider, replaces=room, needs=[visa])
+                asked = attempt.perform(
+                    ROOM, pytest.fail, provider=hotel.provider, replaces=room, needs=[visa], request="a room"
+                )
             with pytest.raises(TimeoutError):
                 await asyncio.wait_for(asked, 0.3)
             await attempt.keep(room.token)

@@ -13,7 +13,7 @@ ROOM, PAYMENT = il.Intent("lodging"), il.Intent("payment")
 @pytest.mark.parametrize("answer", [False, 0, 1, "", "no", "yes", {"approved": False}, []])
 def test_only_true_approves(ledger, task, bank, answer):
     def pay_if(said):
-        tool = il.protect(provider=bank.provider, intent=PAYMENT, before=lambda: said)
+        tool = il.protect(provider=bank.provider, intent=PAYMENT, before=lambda: said, name="charge")
         return ledger.run(task, "pay", lambda _: tool(lambda grant: bank.charge(grant.token, 300))())
 
     with pytest.raises(il.NotPerformed, match="not approved"):
@@ -40,7 +40,7 @@ def serve(ledger, task, **functions):
 def test_a_cancel_of_an_amended_charge_counts_only_if_it_knew_of_every_part(ledger, task, cancel, counts):
     bank = serve(ledger, task, cancel=cancel)
     with ledger.begin(task, "pay") as attempt:
-        paid = attempt.perform(PAYMENT, lambda _: "paid", provider=bank, amount=300)
+        paid = attempt.perform(PAYMENT, lambda _: "paid", provider=bank, amount=300, request="the bill")
         rest = attempt.perform(PAYMENT, lambda _: "less", provider=bank, amount=220, amends=paid, request="less")
         with nullcontext() if counts else pytest.raises(il.Kept):
             attempt.cancel(rest.token)
@@ -52,7 +52,7 @@ def test_the_receipt_that_was_called_pending_confirms_nothing(ledger, task, last
     answers, seen = ["on request"], []
     check = il.checks.lookup(lambda _: seen.append(1) or answers[-1])
     hotel = serve(ledger, task, check=check, pending_check=0.05)
-    ledger.begin(task, "hotel").perform(ROOM, lambda _: il.Pending("on request"), provider=hotel)
+    ledger.begin(task, "hotel").perform(ROOM, lambda _: il.Pending("on request"), provider=hotel, request="a room")
     eventually(lambda: len(seen) >= 2)
     assert ledger.standing(task).effects[0].pending
     answers.append(last_word)
@@ -63,7 +63,7 @@ def test_the_receipt_that_was_called_pending_confirms_nothing(ledger, task, last
 def test_a_tool_that_returns_text_gets_a_settled_receipt_as_text(ledger, task, stored, text):
     tokens = []
 
-    @il.protect(provider=serve(ledger, task), intent=ROOM)
+    @il.protect(provider=serve(ledger, task), intent=ROOM, name="book")
     def book(grant) -> str:
         tokens.append(grant.token)
         raise TimeoutError
@@ -76,7 +76,9 @@ def test_a_tool_that_returns_text_gets_a_settled_receipt_as_text(ledger, task, s
 
 def test_a_person_can_accept_a_loss_but_cannot_keep_what_was_cancelled(ledger, task, hotel):
     with ledger.begin(task, "trip") as attempt:
-        lost, cancelled = (attempt.perform(it, hotel.book, provider=hotel.provider).token for it in (ROOM, PAYMENT))
+        lost, cancelled = (
+            attempt.perform(it, hotel.book, provider=hotel.provider, request="a room").token for it in (ROOM, PAYMENT)
+        )
         attempt.finish(attempt.cancel(cancelled).state)
     ledger.report(lost, "ended")
     assert [c.loose_ends for c in ledger.get_task(task).open] == [["lost"]]

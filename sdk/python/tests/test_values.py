@@ -101,7 +101,7 @@ def test_a_secret_is_refused_before_the_claim_unless_it_is_left_out(ledger, task
     class Member(pydantic.BaseModel):
         key: pydantic.SecretStr = pydantic.Field(exclude=True)
 
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     def book(grant, guest):
         return hotel.book(grant, "ann")
 
@@ -115,7 +115,7 @@ def test_a_secret_is_refused_before_the_claim_unless_it_is_left_out(ledger, task
 
 
 def test_a_retry_that_spells_a_number_otherwise_repeats_its_call(ledger, task, hotel):
-    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"))
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
     def book(grant, price):
         return hotel.book(grant, "ann")
 
@@ -251,5 +251,7 @@ def test_a_fraction_that_no_float_holds_keeps_its_digits():
 
 def test_a_stripe_object_is_a_receipt_less_its_client_secret(ledger, task, bank):
     payment = stripe.PaymentIntent.construct_from({"id": "pi_1", "client_secret": "s", "metadata": {"a": "b"}}, "key")
-    pay = il.protect(provider=bank.provider, intent=il.Intent("payment"))(lambda grant: grant.token and payment)
+    pay = il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")(
+        lambda grant: grant.token and payment
+    )
     assert ledger.run(task, "pay", lambda _: pay()) == {"id": "pi_1", "metadata": {"a": "b"}}
