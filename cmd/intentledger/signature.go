@@ -23,7 +23,7 @@ func startSigning(ctx context.Context, folder *backup.Folder, o backup.Options, 
 	}
 	err := folder.StartSigning(ctx, o, caFile)
 	if errors.Is(err, backup.ErrUnsigned) {
-		fmt.Fprintln(os.Stderr, "Warning: this backup is not signed, so a restore will need --unsigned. For a signed one, back up to a new folder once the cluster is at level 5.")
+		fmt.Fprintln(os.Stderr, "Warning: this backup is not signed, so a restore will need --unsigned. For a signed one, back up to a new folder.")
 		return nil
 	}
 	return adviseOnSignature(err)

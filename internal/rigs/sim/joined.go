@@ -1,9 +1,6 @@
 package sim
 
-import (
-	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
-)
+import v1 "intentledger/api/intentledger/v1"
 
 // firstJoinedSeed leaves the runs of lower seeds as they were. From it on, agents also claim with their Begin.
 const firstJoinedSeed = 12_000_000_000
@@ -34,12 +31,10 @@ func (g *agent) runOneCall(begin *v1.BeginRequest) {
 	default:
 		g.count("joined: an agent stops before it reads its token")
 	}
-	if began.Level >= wire.MoneyLevel {
-		finish := &v1.FinishRequest{Attempt: g.attempt, Result: []byte(g.name), Decisions: []*v1.Decision{g.decision()}}
-		if g.send(finish).GetFinish() != nil {
-			g.count("joined: a decision rides on a Finish")
-			g.done, g.gone = true, true
-		}
+	finish := &v1.FinishRequest{Attempt: g.attempt, Result: []byte(g.name), Decisions: []*v1.Decision{g.decision()}}
+	if g.send(finish).GetFinish() != nil {
+		g.count("joined: a decision rides on a Finish")
+		g.done, g.gone = true, true
 	}
 	g.finish()
 }

@@ -30,7 +30,7 @@ func answers(r, earlier *v1.AuditRecord) bool {
 
 // audit records a change that the present command has made. A restore has no actor, and brings its own records.
 func (d draft) audit(kind v1.AuditKind, namespace, subject, change string) {
-	if d.actor != "" && change != "" && d.Level >= wire.MoneyLevel {
+	if d.actor != "" && change != "" {
 		d.addRecord(&v1.AuditRecord{AtMs: d.unixMs, Actor: d.actor, Namespace: namespace, Kind: kind, Subject: subject, Change: change})
 	}
 }
@@ -38,7 +38,7 @@ func (d draft) audit(kind v1.AuditKind, namespace, subject, change string) {
 // addRecord gives a record an id above all others. A new one's is at least its time, so that it is also above those which a
 // restore has lost, and which a reader may have copied. One from a backup keeps its id if it can.
 func (d draft) addRecord(r *v1.AuditRecord) {
-	if r.Id == 0 && d.Level >= wire.StrictLevel {
+	if r.Id == 0 {
 		r.Id = uint64(max(d.unixMs, 0))
 	}
 	for _, other := range d.Audit {

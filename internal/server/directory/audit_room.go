@@ -28,7 +28,7 @@ const (
 )
 
 func (d draft) isRecent(r *v1.AuditRecord) bool {
-	return d.Level >= wire.StrictLevel && max(d.unixMs-r.AtMs, r.AtMs-d.unixMs) < leastAuditMs
+	return max(d.unixMs-r.AtMs, r.AtMs-d.unixMs) < leastAuditMs
 }
 
 // placeFor returns the place of the record that a new one pushes out, or else the log's length.

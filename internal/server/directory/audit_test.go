@@ -11,10 +11,11 @@ import (
 
 func auditedDraft(base *wire.Directory, actor string) draft {
 	d := newDraft(base, newPlaces())
-	d.Level, d.actor = wire.MoneyLevel, actor
+	d.actor = actor
 	return d
 }
 
+// The changes are a day apart, since no record is pushed out sooner.
 func TestAFloodOfChangesPushesOutOnlyItsOwnRecords(t *testing.T) {
 	d := auditedDraft(&wire.Directory{}, "root")
 	d.putKey(&wire.StoredKey{Key: &v1.Key{Name: "flooder", Namespace: "travel"}})
@@ -27,14 +28,17 @@ func TestAFloodOfChangesPushesOutOnlyItsOwnRecords(t *testing.T) {
 		return names
 	}
 	for size := range uint32(MaxAuditRecords) {
+		d.unixMs += leastAuditMs
 		d.setProviderOnRecord("travel", &v1.SetProviderRequest{Name: "hotels", BatchSize: size})
 	}
 	if len(d.Audit) != 3+MaxRecordsOfSubject || !slices.Equal(subjects(), []string{"flooder", "bank", "cars"}) {
 		t.Fatalf("%d records are left, first those of %v", len(d.Audit), subjects())
 	}
-	before := d.Directory
+	before, now := d.Directory, d.unixMs
 	d = auditedDraft(before, "flooder")
+	d.unixMs = now
 	for size := range uint32(MaxAuditRecords) {
+		d.unixMs += leastAuditMs
 		d.setProviderOnRecord("travel", &v1.SetProviderRequest{Name: fmt.Sprint(size % 200), BatchSize: size})
 	}
 	if len(d.Audit) != 2+MaxRecordsOfKind || !slices.Equal(subjects()[:2], []string{"flooder", "bank"}) {
@@ -68,7 +72,7 @@ func TestARecoveryKeepsBothHistoriesOfAKey(t *testing.T) {
 func TestARecordMadeAfterARestoreHasAHigherIDThanAnyBefore(t *testing.T) {
 	at := func(base *wire.Directory, unixMs int64) draft {
 		d := auditedDraft(base, "root")
-		d.Level, d.unixMs = wire.StrictLevel, unixMs
+		d.unixMs = unixMs
 		return d
 	}
 	lastID := func(d draft) uint64 { return AuditLog(d.Directory)[len(d.Audit)-1].Id }
@@ -95,7 +99,7 @@ func TestTheLogSaysWhichAccountRulesWereDropped(t *testing.T) {
 
 func TestNoFloodPushesOutARecordOfTheLastDay(t *testing.T) {
 	d := auditedDraft(&wire.Directory{}, "flooder")
-	d.Level, d.unixMs = wire.StrictLevel, 1_800_000_000_000
+	d.unixMs = 1_800_000_000_000
 	d.putKey(&wire.StoredKey{Key: &v1.Key{Name: "k", Namespace: "travel"}})
 	flood := func(n uint32) (made int) {
 		for _, result := range []*v1.Result{

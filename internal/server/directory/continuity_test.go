@@ -24,7 +24,7 @@ func TestTheConditionThatAnOldLeaderStoredIsNoPartOfTheSettings(t *testing.T) {
 
 // history applies commands to a directory with a key, a retention and a feed.
 func history(t *testing.T, atMs int64, commands ...*wire.Command) *wire.Directory {
-	d := newDraft(&wire.Directory{Level: wire.StrictLevel}, newPlaces())
+	d := newDraft(&wire.Directory{}, newPlaces())
 	d.actor = "on-call"
 	put := &wire.Command{Kind: &wire.Command_PutKey{PutKey: &wire.StoredKey{Key: &v1.Key{Name: "k"}, Hash: []byte("k")}}}
 	for i, c := range append([]*wire.Command{put, retain(0, 10), keepFeed(10)}, commands...) {
@@ -91,9 +91,8 @@ func TestALaterChangeDoesNotHideALostOne(t *testing.T) {
 	}
 }
 
-func TestALossSuspendsTheKeysOfAnEarlierLevelToo(t *testing.T) {
+func TestALossSuspendsTheKeys(t *testing.T) {
 	d := newDraft(history(t, 0), newPlaces())
-	d.Level = wire.MoneyLevel
 	if d.suspendKeysAfterLoss([]uint64{1}); !d.Keys[0].Key.Suspended {
 		t.Error("the key still works")
 	}

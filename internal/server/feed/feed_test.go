@@ -51,8 +51,8 @@ func (m memory) ScanKeys(lo, hi []byte, visit func(key []byte) bool) {
 }
 
 // book stores a task with some bookings of 1 each.
-func book(store memory, level uint32, key ledger.Key, bookings int) {
-	task := ledger.New(&ledger.Env{Store: store, Level: level}, key)
+func book(store memory, key ledger.Key, bookings int) {
+	task := ledger.New(&ledger.Env{Store: store}, key)
 	apply := func(request any) *v1.Result {
 		op := wire.OpOf(request)
 		if bad := ledger.Prepare(op); bad != nil {
@@ -71,12 +71,12 @@ func book(store memory, level uint32, key ledger.Key, bookings int) {
 
 func TestAReplayHasEachEntryOnceWhereverItsPagesEnd(t *testing.T) {
 	store := memory{}
-	book(store, wire.MoneyLevel, ledger.Key{Namespace: "travel", Name: "corporate"}, 4000)
+	book(store, ledger.Key{Namespace: "travel", Name: "corporate"}, 4000)
 	for i := range 600 {
-		book(store, wire.MoneyLevel-uint32(i%2), ledger.Key{Namespace: "travel", Name: fmt.Sprint(i)}, 2) // Half have opening entries.
+		book(store, ledger.Key{Namespace: "travel", Name: fmt.Sprint(i)}, 2)
 	}
 	for i := range 16384 { // More keys than two pages look at.
-		book(store, wire.MoneyLevel, ledger.Key{Namespace: "other", Name: fmt.Sprint(i)}, 1)
+		book(store, ledger.Key{Namespace: "other", Name: fmt.Sprint(i)}, 1)
 	}
 	paid := map[string]int64{}
 	for place := (&wire.FeedPlace{Replay: &wire.ReplayPlace{}}); place.Replay != nil; {

@@ -36,9 +36,6 @@ func (v reviewService) SetAccount(ctx context.Context, r *v1.SetAccountRequest) 
 
 // auditAhead records a request that may change a limit. The account and the log are in different groups, and this node may fail between them.
 func (v reviewService) auditAhead(ctx context.Context, r *v1.SetAccountRequest) error {
-	if v.s.host.Directory().GetLevel() < wire.StrictLevel {
-		return nil
-	}
 	found, err := v.GetAccount(ctx, &v1.GetAccountRequest{Name: r.Name})
 	change := fmt.Sprintf(limitCreated, r.Limit, r.Currency)
 	switch now := found.GetAccount(); {

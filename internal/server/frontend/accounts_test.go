@@ -26,7 +26,7 @@ func TestALimitsChangeIsOnRecordBeforeItIsMade(t *testing.T) {
 		whenMade.Store(recorded.Load())
 		return &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "the answer was lost")}
 	}})
-	f.fake.directory.Store(&wire.Directory{Level: wire.StrictLevel})
+	f.fake.directory.Store(&wire.Directory{})
 	f.post(t.Context(), ledgerv1connect.ReviewSetAccountProcedure, "", `{"name":"card","limit":9000000,"currency":"EUR","version":1}`)
 	if !strings.Contains(whenMade.Load().GetChange(), "from 1000 to 9000000") {
 		t.Errorf("the limit has changed, and the log has %v", whenMade.Load())

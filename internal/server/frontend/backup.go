@@ -71,7 +71,7 @@ func (b backupService) ReadCatalog(ctx context.Context, r *v1.ReadCatalogRequest
 	response.Routes = &v1.GetRoutesResponse{Cluster: d.Cluster, Members: m.Present(), Routes: m.Routes, Generation: d.Generation}
 	response.Level, response.RestoredFrom, response.Catalog = d.Level, d.RestoredFrom, m.Catalog()
 	response.Origin, response.Departure = d.Origin, d.Departure
-	if d.Departure.GetState() == standby.Moved && d.Level >= wire.StrictLevel { // See servedOnceMoved.
+	if d.Departure.GetState() == standby.Moved { // See servedOnceMoved.
 		response.Catalog = nil
 	}
 	return response, nil

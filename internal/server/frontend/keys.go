@@ -33,9 +33,7 @@ func (a adminService) CreateKey(ctx context.Context, r *v1.CreateKeyRequest) (*v
 	if refusal := directory.CheckNewKey(all, who.key.Name, key); refusal != nil { // The directory judges this again in its log.
 		return nil, connectError(refusal)
 	}
-	if a.recordsMakers() {
-		key.MadeBy = who.key.Name
-	}
+	key.MadeBy = who.key.Name
 	secret := newSecret(all)
 	hash := apikey.HashOf(secret)
 	if err := a.putKey(ctx, &wire.StoredKey{Key: key, Hash: hash[:]}); err != nil {
@@ -114,7 +112,7 @@ func (a adminService) RevokeKey(ctx context.Context, r *v1.RevokeKeyRequest) (*v
 	}
 	actor := requestOf(ctx).who.key.Name
 	reply, err := a.s.command(ctx, &wire.Command{
-		Kind: &wire.Command_RevokeKey{RevokeKey: r.Name}, SuspendsDescendants: !keeps && a.recordsMakers(), Actor: actor,
+		Kind: &wire.Command_RevokeKey{RevokeKey: r.Name}, SuspendsDescendants: !keeps, Actor: actor,
 	})
 	if err != nil {
 		return nil, err
@@ -133,8 +131,6 @@ func (a adminService) ConfirmKey(ctx context.Context, r *v1.ConfirmKeyRequest) (
 	a.s.log.Info("confirmed a key", "name", r.Name, "by", requestOf(ctx).who.key.Name)
 	return &v1.ConfirmKeyResponse{}, nil
 }
-
-func (a adminService) recordsMakers() bool { return a.s.host.Directory().GetLevel() >= wire.MoneyLevel }
 
 // findKey returns the keys that the caller administers, and the named one's place among them.
 func (a adminService) findKey(ctx context.Context, name string) (visible []*wire.StoredKey, at int, err error) {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/lanes"
 	"intentledger/internal/server/peers"
@@ -55,7 +56,7 @@ func newControl(c Config, uptime time.Duration, wallMs int64) *control {
 	n.Shard = n.set.Shards[Control]
 	n.startClock(uptime, wallMs)
 	n.upkeep.Config = upkeep.Config{Disk: n.Disk(), Log: c.Log, ScrubEvery: c.ScrubEvery, EraseWithin: c.EraseWithin, Whole: n.whole}
-	n.upkeep.MayUseFormat3 = func() bool { return n.dir != nil && n.level() >= wire.MoneyLevel }
+	n.upkeep.MayUseFormat3 = func() bool { return n.dir != nil && n.level() >= release.LowestServed }
 	n.Disk().State.Pacer.SetShards(len(c.Loops) - 1)
 	n.lastVitals = make([]*tally.Vitals, len(c.Loops))
 	return n

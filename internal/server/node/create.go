@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
 )
@@ -64,24 +65,23 @@ func (n *control) draftCluster(c *Call) *wire.Directory {
 			c.Fail(connect.CodeFailedPrecondition, "two nodes are named %q", a.member.Name)
 			return nil
 		}
+		if a.level < min(n.Level, release.LowestServed) {
+			c.Fail(connect.CodeFailedPrecondition, "the node %q runs a release from before 0.8.0; start this release on it", a.member.Name)
+			return nil
+		}
 		members, runs, level = append(members, a.member.CloneVT()), append(runs, a.run), min(level, a.level)
 	}
 	if len(members) < int(replicas) {
 		c.Fail(connect.CodeFailedPrecondition, "%d replicas need as many nodes, and only %d have met; start the others with --join", replicas, len(members))
 		return nil
 	}
-	if len(request.Predecessors) > 0 && (level < wire.MoneyLevel || request.Restore == "") {
-		c.Fail(connect.CodeInvalidArgument, "predecessors: a standby needs a name in restore, and nodes that know level %d", wire.MoneyLevel)
+	if len(request.Predecessors) > 0 && request.Restore == "" {
+		c.Fail(connect.CodeInvalidArgument, "predecessors: a standby needs a name in restore")
 		return nil
 	}
 	if slices.ContainsFunc(request.PredecessorPartitions, func(n uint32) bool { return n == 0 || n > directory.MaxPartitions }) {
 		c.Fail(connect.CodeInvalidArgument, "predecessor_partitions: each must be from 1 to %d", directory.MaxPartitions)
 		return nil
-	}
-	for _, m := range members {
-		if level < wire.MoneyLevel { // Every founder must be able to lay the cluster out alike. See tellSite.
-			m.Site = ""
-		}
 	}
 	d := directory.Create(fmt.Sprintf("%016x%016x", n.config.Rand.Uint64(), n.config.Rand.Uint64()), members, int(request.Partitions), int(replicas))
 	d.Founders, d.RestoredFrom = runs, strings.Clone(request.Restore)

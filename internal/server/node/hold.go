@@ -69,7 +69,7 @@ func listHolds(request *v1.ReleaseHoldRequest, partitions []uint32, replies []*w
 func (n *control) nextRecount(inspections []*wire.Reply) (number uint64) {
 	needed := false
 	for _, reply := range inspections {
-		needed = needed || reply.Recount != nil || reply.Result.GetError() != nil && directory.LevelOf(n.dir.Directory) >= wire.MoneyLevel
+		needed = needed || reply.Recount != nil || reply.Result.GetError() != nil
 		number = max(number, reply.GetRecount()+1, reply.HoldFloor)
 	}
 	if !needed {

@@ -36,7 +36,7 @@ func (n *control) speaksForMember() bool {
 func warnOfLevels(status *v1.StatusResponse) {
 	if status.Level < release.LowestServed {
 		status.Serving = false
-		status.Warnings = append(status.Warnings, fmt.Sprintf("the cluster serves no task below level %d", release.LowestServed))
+		status.Warnings = append(status.Warnings, release.TooEarly(status.Level))
 	}
 	highest := status.Level
 	for _, node := range status.Nodes {

@@ -16,10 +16,6 @@ import (
 
 // announceSwitch has the directory log a step of a switch, and tells every member. Clients wait meanwhile, and gossip would be slower.
 func (n *control) announceSwitch(c *Call, command *wire.Command) {
-	if n.level() < wire.MoneyLevel {
-		c.Fail(connect.CodeUnimplemented, "a switch needs cluster level %d; see intentledger status", wire.MoneyLevel)
-		return
-	}
 	n.AskGroup(directory.Group, command, shard.Patiently, func(answer *wire.Reply) {
 		if answer.Result.GetError() == nil {
 			n.followCopy()

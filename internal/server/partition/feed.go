@@ -58,9 +58,7 @@ func (l *leadership) tendFeeds(now time.Duration) {
 
 // noteStamps tells the feeds of the latest time in an entry's facts.
 func (p *Partition) noteStamps(j *judgement) {
-	if j.entry.Level >= wire.MoneyLevel {
-		j.entry.Feeds = p.feeds.Stamped(j.entry.Feeds, max(j.unixMs, p.tasks.Env.FollowedMs))
-	}
+	j.entry.Feeds = p.feeds.Stamped(j.entry.Feeds, max(j.unixMs, p.tasks.Env.FollowedMs))
 	p.feeds.NoteFacts()
 }
 

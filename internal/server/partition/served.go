@@ -46,7 +46,7 @@ func ParseServedKey(key []byte) (partition uint32, ok bool) {
 
 // servedTime is the partition's record, as judged.
 type servedTime struct {
-	served        *wire.SeenTime // Nil until the first entry of wire.StrictLevel, or until a copy's tasks are whole.
+	served        *wire.SeenTime // Nil until the first entry of level 6, or until a copy's tasks are whole.
 	servedUnsaved bool
 }
 
@@ -151,9 +151,6 @@ func (l *leadership) inheritService(j *judgement, records ...[]byte) {
 }
 
 func (l *leadership) logServed(j *judgement, served *wire.SeenTime) {
-	if l.served == nil && j.entry.Level < wire.StrictLevel {
-		return
-	}
 	served.Version = l.served.GetVersion() + 1
 	l.servedTime, j.entry.Served = servedTime{served, true}, wire.Encode(served)
 	if l.service.countedUntil = l.host.Now(); l.service.stallsAt == 0 {
@@ -178,7 +175,7 @@ func (l *leadership) tickService() {
 	} else if walks := l.sweep.idle.walks; len(walks) > 0 {
 		every = walks[0].pause()
 	}
-	if l.uncounted() >= every && l.service.stallsAt == 0 && l.level() >= wire.StrictLevel {
+	if l.uncounted() >= every && l.service.stallsAt == 0 {
 		l.judgeSomething()
 	}
 }

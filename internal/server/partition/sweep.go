@@ -110,9 +110,6 @@ func (l *leadership) proposeUpkeep(task ledger.Key, idle *wire.Idle, owner call.
 }
 
 func (l *leadership) spanUnits(task ledger.Key) []*v1.KindUnit {
-	if l.tasks.Env.Level < wire.StrictLevel {
-		return nil
-	}
 	return retention.Periods(l.host.Retentions()).Of(task.Namespace).GetSpans()
 }
 

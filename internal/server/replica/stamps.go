@@ -7,7 +7,6 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/storage"
-	"intentledger/internal/server/wire"
 )
 
 // The store remembers how far each leader's entries went, after the log has dropped them:
@@ -34,10 +33,13 @@ func (runs *stampRuns) note(index uint64, entry []byte) {
 	}
 }
 
+// stampedLevel is the first at which every store records its leaders' stamps.
+const stampedLevel = 5
+
 // stampOf is 0 for an entry that 0.6.0 may have written, whose stores and backups record none.
 func stampOf(entry []byte) uint64 {
 	stamp := facts.StampOf(entry)
-	if stamp == 0 || facts.LevelOf(entry) < wire.MoneyLevel {
+	if stamp == 0 || facts.LevelOf(entry) < stampedLevel {
 		return 0
 	}
 	return stamp

@@ -105,7 +105,7 @@ func (l *leader) book(i int) {
 }
 
 func (l *leader) bookWith(i int, subject string, receipt []byte, refunds ...string) {
-	task := ledger.New(&ledger.Env{Store: l, Level: wire.MoneyLevel, Indexer: Indexer{&l.feeds}}, trip(i))
+	task := ledger.New(&ledger.Env{Store: l, Indexer: Indexer{&l.feeds}}, trip(i))
 	apply := func(request any) *v1.Result {
 		op := wire.OpOf(request)
 		if bad := ledger.Prepare(op); bad != nil {

@@ -32,15 +32,17 @@ func (s *Shard) Knows(level uint32) bool {
 	return level <= s.Level
 }
 
-// refuseTooEarly turns away requests for tasks and providers while the cluster may have members from before 0.5.0.
+// refuseTooEarly turns away all but membership and status while the cluster may have members from before 0.8.0.
 func (s *Shard) refuseTooEarly(c *Call) (refused bool) {
 	if s.level() >= release.LowestServed {
 		return false
 	}
 	switch c.Command.Kind.(type) {
-	case *wire.Command_Op, *wire.Command_Review, *wire.Command_Backup, *wire.Command_Restore:
-		c.Fail(connect.CodeUnavailable, "the cluster is at level %d, and serves tasks from level %d on. Start this release on every member, "+
-			"or remove those that are gone; intentledger status names them", s.level(), release.LowestServed)
+	case *wire.Command_Op, *wire.Command_Review, *wire.Command_Backup, *wire.Command_Restore, *wire.Command_AccountMail, *wire.Command_ReleasePartition,
+		*wire.Command_PutKey, *wire.Command_RevokeKey, *wire.Command_ConfirmKey, *wire.Command_NarrowKey, *wire.Command_PutAudit,
+		*wire.Command_SetFeed, *wire.Command_SetRetention, *wire.Command_SetLeadingSites, *wire.Command_Locate,
+		*wire.Command_CopyCatalog, *wire.Command_Depart, *wire.Command_Arrive:
+		c.Fail(connect.CodeUnavailable, "%s; intentledger status names them", release.TooEarly(s.level()))
 		return true
 	}
 	return false

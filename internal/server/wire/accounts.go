@@ -22,18 +22,6 @@ func (x *Review) AccountName() string {
 	return x.GetSetAccount().GetName() + x.GetAccount().GetName()
 }
 
-// namesAccounts reports whether a command has fields of accounts, which a leader below MoneyLevel would drop.
-func (x *Command) namesAccounts() bool {
-	names := func(r *v1.ClaimRequest) bool { return len(r.GetAccounts()) > 0 || r.GetExclusive() }
-	if op := x.GetOp(); op != nil {
-		return names(op.GetClaim()) || slices.ContainsFunc(op.GetClaimAll().GetClaims(), names) || len(op.GetSetProvider().GetAccountRules()) > 0 ||
-			slices.ContainsFunc(op.GetCheckTurn().GetCalls(), func(call *v1.TurnCall) bool { return names(call.GetClaim()) })
-	}
-	imported := x.GetReview().GetImport()
-	return x.GetAccountMail() != nil || x.GetReleasePartition().GetRecount() != 0 ||
-		len(imported.GetAccounts()) > 0 || imported.GetExclusive() || x.GetReview().GetClose().GetReleaseAccounts()
-}
-
 // rulesDropped returns the account rules of current that next lacks.
 func rulesDropped(current, next *v1.SetProviderRequest) []*v1.AccountRule {
 	return slices.DeleteFunc(slices.Clone(current.AccountRules), func(rule *v1.AccountRule) bool {

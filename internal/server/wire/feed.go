@@ -15,8 +15,6 @@ func AppendFeedEvent(batch []byte, e *v1.FeedEvent) []byte {
 	return Append(protowire.AppendVarint(protowire.AppendTag(batch, 1, protowire.BytesType), uint64(size)), e, size)
 }
 
-func changesFeed(c *Command) bool { return c.GetSetFeed() != nil || c.GetTendFeed() != nil }
-
 // FeedEvents yields those of an encoded FeedBatch. Each is valid until the next.
 func FeedEvents(batch []byte) iter.Seq[*v1.FeedEvent] {
 	return func(yield func(*v1.FeedEvent) bool) {

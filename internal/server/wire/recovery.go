@@ -20,9 +20,3 @@ func GenerationOf(data []byte) (generation uint64) {
 	}
 	return generation
 }
-
-// newInRecovery reports whether a command about keys or backups has a field that only nodes of MoneyLevel heed.
-func newInRecovery(c *Command) bool {
-	key := c.GetPutKey().GetKey()
-	return c.GetConfirmKey() != "" || c.SuspendsDescendants || key.GetSuspended() || key.GetMadeBy() != "" || c.GetBackup().GetLoss() != nil
-}

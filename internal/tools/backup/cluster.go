@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/bulk"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/tools/apiclient"
@@ -73,6 +74,9 @@ func dial(ctx context.Context, o Options) (*cluster, *v1.ReadCatalogResponse, er
 	var catalog *v1.ReadCatalogResponse
 	err := apiclient.Retry(ctx, func() (err error) {
 		catalog, err = o.Client.Backup.ReadCatalog(ctx, &v1.ReadCatalogRequest{})
+		if err == nil && catalog.Level < release.LowestServed {
+			return connect.Errorf(connect.CodeUnavailable, "%s, or use that cluster's own intentledger", release.TooEarly(catalog.Level))
+		}
 		return err
 	})
 	if err != nil {

@@ -28,7 +28,6 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/dirlock"
 	"intentledger/internal/common/durable"
-	"intentledger/internal/server/wire"
 )
 
 // ErrDamaged means that a file of a backup is missing, or is not what was written.
@@ -184,7 +183,7 @@ func (f *Folder) update(edit func(*Manifest)) error {
 	f.mu.Lock()
 	before, next := f.Manifest(), f.Manifest().clone()
 	edit(&next)
-	next.fitFormat()
+	next.Format = format
 	err := f.writeManifest(next)
 	f.mu.Unlock()
 	if err != nil {
@@ -230,11 +229,7 @@ func (f *Folder) newFile(tasks Range) (*fileWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &fileWriter{file: file, signer: f.signer, listed: File{Name: name, Range: tasks, HidesNothing: true}}
-	if f.Manifest().Level >= wire.MoneyLevel {
-		w.contents = &contentsWriter{}
-	}
-	return w, nil
+	return &fileWriter{file: file, signer: f.signer, contents: &contentsWriter{}, listed: File{Name: name, Range: tasks, HidesNothing: true}}, nil
 }
 
 // writeSorted sorts changes, and writes them to a new file if there are any.

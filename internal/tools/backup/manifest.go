@@ -11,14 +11,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
 )
 
 const (
 	manifestName = "backup.json"
-	// Format 2 adds the fields that spare a run the reading of what is old. A folder gets it at level 5.
-	// Format 3 adds the time served, at level 6.
-	format, secondFormat, firstFormat = 3, 2, 1
+	// Format 2 adds the fields that spare a run the reading of what is old.
+	// Format 3 adds the time served.
+	format = 3
 )
 
 // A Manifest says what a backup is. Files that it does not list are no part of the backup.
@@ -103,23 +102,6 @@ func sizeOf(files []File) (size int64) {
 func (m Manifest) clone() Manifest {
 	m.Partitions, m.Files = slices.Clone(m.Partitions), slices.Clone(m.Files)
 	return m
-}
-
-// fitFormat keeps a folder readable by an earlier release for as long as its cluster is.
-func (m *Manifest) fitFormat() {
-	if m.Format = format; m.Level >= wire.StrictLevel {
-		return
-	}
-	for i := range m.Partitions {
-		m.Partitions[i].Served = nil
-	}
-	if m.Format = secondFormat; m.Level >= wire.MoneyLevel {
-		return
-	}
-	m.Format, m.Checked = firstFormat, nil
-	for i := range m.Files {
-		m.Files[i].HidesNothing, m.Files[i].Contents = false, Contents{}
-	}
 }
 
 func (m Manifest) encode() ([]byte, error) {

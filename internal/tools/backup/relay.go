@@ -14,7 +14,6 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/standby"
-	"intentledger/internal/server/wire"
 )
 
 // A Relay carries a cluster's writes to its standby. It reads as a backup does. It keeps no state: each partition
@@ -37,9 +36,6 @@ type Relay struct {
 func dialFirst(ctx context.Context, from Options) (*copier, *v1.ReadCatalogResponse, error) {
 	cl, found, err := dial(ctx, from)
 	first := &copier{cluster: cl}
-	if err == nil && found.Level < wire.MoneyLevel {
-		err = fmt.Errorf("it is at level %d, and a standby needs level %d; upgrade it first", found.Level, wire.MoneyLevel)
-	}
 	if err == nil {
 		cl.forStandby, first.scans = true, scansFor(found.Routes)
 		err = first.noteCatalog(found, time.Now())

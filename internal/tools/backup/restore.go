@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 	"intentledger/internal/server/clock"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/wire"
@@ -54,10 +55,7 @@ func (f *Folder) Restore(ctx context.Context, o Options, shape *v1.InitRequest, 
 	if err != nil {
 		return r.result, err
 	}
-	level, hasSuspended := f.Manifest().Level, suspended > 0 && o.Client.Key() != ""
-	if hasSuspended {
-		level = max(level, wire.MoneyLevel) // An earlier node would honour a suspended key.
-	}
+	level, hasSuspended := max(f.Manifest().Level, release.LowestServed), suspended > 0 && o.Client.Key() != ""
 	if err := r.create(ctx, o, shape, level); err != nil {
 		return r.result, err
 	}

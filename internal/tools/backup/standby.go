@@ -13,7 +13,6 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/standby"
-	"intentledger/internal/server/wire"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -134,7 +133,7 @@ func (s *Standby) Promote(ctx context.Context) (arrival *v1.Arrival, held bool, 
 
 // Retire follows Promote. It seals the first cluster for good, which then sends its clients to the standby.
 func (s *Standby) Retire(ctx context.Context, from Options) error {
-	first, found, err := dialFirst(ctx, from)
+	first, _, err := dialFirst(ctx, from)
 	if err == nil {
 		err = s.checkFollows(first.id)
 	}
@@ -144,9 +143,6 @@ func (s *Standby) Retire(ctx context.Context, from Options) error {
 	departure, err := first.depart(ctx, &v1.DepartRequest{State: standby.Moved, Forced: true, To: successorOf(s.Routes)})
 	if err := cmp.Or(err, s.checkNoRival(departure)); err != nil {
 		return err
-	}
-	if found.Level < wire.StrictLevel {
-		return fmt.Errorf("its directory has logged the move, but at level %d it cannot show that every partition has", found.Level)
 	}
 	return first.awaitSeals(ctx, departure)
 }
