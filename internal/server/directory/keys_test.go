@@ -22,7 +22,7 @@ func TestTheLastOperatorIsNotRevokedWhateverItsCallerHasChecked(t *testing.T) {
 	first := FirstKey(apikey.HashOf("first"))
 	d := securedDraft(1, apikey.Hash(first.Hash))
 	for _, name := range []string{"day", "night"} {
-		d.putKey(&wire.StoredKey{Key: &v1.Key{Name: name, Namespace: ClusterNamespace}, Hash: []byte(name)})
+		d.putKey(&wire.StoredKey{Key: &v1.Key{Name: name, Namespace: ClusterNamespace, Role: v1.Role_ROLE_OPERATOR}, Hash: []byte(name)})
 	}
 	d.putKey(&wire.StoredKey{Key: &v1.Key{Name: "workers", Namespace: "travel"}})
 	d.putKey(first)
