@@ -275,3 +275,21 @@ func TestAFinishReadsABoundedNumberOfHolds(t *testing.T) {
 	finish.Requires = finish.Requires[:100]
 	trip.must(finish)
 }
+
+func TestEachLastPartOfASaleHoldsItsExclusiveSlot(t *testing.T) {
+	t.Parallel()
+	const room = "begin s a; claim s/1 R room subject=ann span=1:4 for=book amount=300; commit s/1 R;"
+	const move = " room subject=ann span=2:5 for=add of=R key=move rest amount=100"
+	const moved = room + "claim s/1 M" + move + "; commit s/1 M finish; begin t a;"
+	for lines, nights := range map[string]string{
+		moved + "claim t/1 S room subject=ann span=2:5 for=book amount=400 if=keep exclusive; report M ENDED": "1:4",
+		moved + "claim t/1 N" + move + " exclusive": "2:5",
+		room + "claim s/1 B room subject=ann span=1:4 for=add key=breakfast amount=100; fail s/1 B; finding B BARRED manual;" +
+			"claim s/1 S room subject=ann span=1:4 for=book amount=300 exclusive; report B CONFIRMED; adopt s/1 B": "1:4",
+	} {
+		trip := newCardTrip(t)
+		if trip.do("%s", lines); trip.nights[nights] == 0 {
+			t.Errorf("it holds %v, and not nights %s:\n%s", trip.nights, nights, strings.Join(trip.log, "\n"))
+		}
+	}
+}

@@ -60,8 +60,8 @@ func (u stepTurns) usesAnothersYes(approved []*wire.CallTerms, now *wire.CallTer
 			return false
 		}
 		isDearer := !likePriced || sizeOf(now) > sizeOf(then) || (now.GetAmount() < 0) != (then.GetAmount() < 0) // Otherwise it is a fallback that the yes covers.
-		return isDearer && (mayHaveAsked || sameAsk(then, now))
-	}) && !u.wasTried(now)
+		return isDearer && (mayHaveAsked || sameAsk(then, now)) || mayHaveAsked && !isCheaper && !sameContent(then, now)
+	}) && !u.wasTried(now, r)
 }
 
 // sizeOf is how much a call moves. An addition below 0 gives that back.
@@ -75,9 +75,13 @@ func competes(a, b *wire.CallTerms) bool {
 
 // wasTried reports whether one of the step's latest grants had these terms, and came to nothing. Code that asked about
 // its second choice begins again with its first.
-func (u stepTurns) wasTried(terms *wire.CallTerms) bool {
+func (u stepTurns) wasTried(terms *wire.CallTerms, r *v1.ClaimRequest) bool {
 	return u.claimedSince(0, func(c *claim) bool {
-		return c.state == void && c.heldSlot() == slotOf(terms.Unmade.Intent) && c.provider == terms.Provider && c.amount == terms.GetAmount()
+		if c.state != void || c.heldSlot() != slotOf(terms.Unmade.Intent) || c.provider != terms.Provider || c.amount != terms.GetAmount() {
+			return false
+		}
+		samePayload, _ := u.sameRequest(c, r)
+		return samePayload || len(terms.Request) == 0
 	})
 }
 
@@ -104,8 +108,8 @@ func (u stepTurns) guardGotNo(approved []*wire.CallTerms, now *wire.CallTerms) b
 
 // alsoAsk adds to a question the calls of a guard that has paused under the same key, and so gets the same approval.
 func (x *call) alsoAsk(s *step, q *question, calls []*v1.TurnCall) {
-	added := slices.DeleteFunc(x.turnsOf(s).termsOf(calls), func(now *wire.CallTerms) bool {
-		return now.Id != "" || slices.ContainsFunc(q.termsFor(""), func(then *wire.CallTerms) bool { return sameAsk(then, now) })
+	added := slices.DeleteFunc(x.turnsOf(s).pausedTerms(calls), func(now *wire.CallTerms) bool {
+		return now.Id != "" || now.Unmade == nil || slices.ContainsFunc(q.termsFor(""), func(then *wire.CallTerms) bool { return sameAsk(then, now) })
 	})
 	if len(added) > 0 && len(q.Calls)+len(added) <= MaxCallOutcomes {
 		told := callsMoved(q.At)

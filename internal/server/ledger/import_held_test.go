@@ -267,6 +267,20 @@ func TestAChargeIsImportedBesideARoomInDoubt(t *testing.T) {
 	}
 }
 
+func TestAChargeIsNotImportedBesideAChangeInDoubt(t *testing.T) {
+	discount, swap := saleOf("room", -25), saleOf("room", 450)
+	discount.Terms, swap.IfDiffers = &v1.Terms{Purpose: v1.Purpose_PURPOSE_ADD, Key: "less"}, v1.IfDiffers_IF_DIFFERS_SWAP
+	for _, change := range []*v1.ClaimRequest{discount, swap} {
+		r := restoredTrip{newReplica(t, nil)}
+		r.make("hotel", saleOf("room", 300))
+		r.ask("change", change)
+		r.hold()
+		if result := r.run(lineOf("change", saleOf("payment", 275))); result.GetError() == nil {
+			t.Errorf("the charge does not wait for word of the change by %d: %v", change.Amount, result)
+		}
+	}
+}
+
 func TestADisputedChargeKeepsItsRefundsWhenALateStatementCancelsIt(t *testing.T) {
 	r, goodwill := restoredTrip{newReplica(t, nil)}, saleOf("payment", 20)
 	r.make("hotel", saleOf("room", 300))

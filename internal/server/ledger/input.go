@@ -25,6 +25,14 @@ func (t rulebook) hashInput(input []byte) []byte {
 	return hashBytes(input)
 }
 
+// hashRequest is stored too. It is equal for two requests that samePayload takes for one.
+func (t rulebook) hashRequest(r *v1.ClaimRequest) []byte {
+	if value := t.env.requests.of(r.Request, r.Decimals); value.ok {
+		return value.digest[:inputHashBytes]
+	}
+	return hashBytes(r.Request)
+}
+
 func hashBytes(input []byte) []byte {
 	digest := sha256.Sum256(input)
 	return digest[:inputHashBytes]

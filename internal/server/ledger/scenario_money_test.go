@@ -17,6 +17,7 @@ import (
 //	part ID                its own amount, and its sale's totals after it
 //	entries                all of them, read two at a time
 //	money                  what stands, by kind and currency
+//	raise-level            from 6 to 7
 func (s *script) addMoneyFields(w words, request any) any {
 	switch r := request.(type) {
 	case *v1.ImportRequest:
@@ -73,6 +74,9 @@ func (s *script) entries() (all []*v1.Entry) {
 // moneyLine is empty for any other command.
 func (s *script) moneyLine(w words) (text string) {
 	switch w[0] {
+	case "raise-level":
+		s.env.Level = wire.StatedLevel
+		return "level 7"
 	case "part":
 		c := s.Claim(s.token(w[1]))
 		p := c.GetPart()

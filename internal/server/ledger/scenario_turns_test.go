@@ -12,9 +12,10 @@ import (
 //
 //	open STEP/EPOCH NAME [approval=NAME within=NAME/CALL seen= wait] + CALL + CALL ...
 //	pause STEP/EPOCH NAME [key= memo= seen=] + CALL ...
-//	    a CALL is ID KIND [as claim], cancel ID, keep ID or plain ID, with [id= in-guard wording= unpriced queued open-ended edited failed rejected]
+//	    a CALL is ID KIND [as claim], cancel ID, keep ID or plain ID, with [id= in-guard wording= shown= unpriced queued open-ended edited failed rejected]
 //	end STEP/EPOCH NAME/CALL DONE|FAILED|REJECTED
 //	claim, group, cancel, adopt ... [in=NAME[/CALL]]     the call's id is by default the claim's, or cancel or keep
+//	claim ... [guarded]    its guard has let it go
 //	begin ... [approval=NAME resumes-turn=NAME];  finish ... [allow-undone]
 
 func (s *script) storedTurnRequest(w words) any {
@@ -46,6 +47,9 @@ func (s *script) storedCalls(w words) (head words, calls []*v1.TurnCall) {
 		}
 		call.Queued, call.OpenEnded, call.Edited = member.has("queued"), member.has("open-ended"), member.has("edited")
 		call.Wording = member.text("wording")
+		for _, number := range member.list("shown") {
+			call.Shown = append(call.Shown, integer(number))
+		}
 		if member.has("in-guard") {
 			call.Id = ""
 		}
@@ -72,7 +76,9 @@ func (s *script) addTurnFields(w words, request any) any {
 	case *v1.BeginRequest:
 		r.Approval, r.ResumesTurn = s.token(w.text("approval")), s.token(w.text("resumes-turn"))
 	case *v1.ClaimRequest:
-		r.Turn = s.turnRef(w.text("in"), w[2])
+		if r.Turn = s.turnRef(w.text("in"), w[2]); w.has("guarded") {
+			r.Guard = v1.Guard_GUARD_PASSED
+		}
 	case *v1.ClaimAllRequest:
 		r.Claims[0].Turn = s.turnRef(w.text("in"), w[2])
 	case *v1.ResolveRequest:

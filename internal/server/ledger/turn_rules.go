@@ -90,6 +90,9 @@ func (u stepTurns) termsOf(calls []*v1.TurnCall) (all []*wire.CallTerms) {
 			if !call.Unpriced {
 				terms.Amount = &r.Amount
 			}
+			if !call.Unpriced && u.env.Level >= wire.StatedLevel {
+				terms.Request, terms.Tool = u.hashRequest(r), hashTool(r.Tool)
+			}
 		case call.Cancel != "":
 			terms.Unmade = &v1.CallOutcome{End: v1.CallEnd_CALL_END_CANCEL_FAILED, Token: call.Cancel}
 		default:

@@ -86,7 +86,9 @@ func (t rulebook) amountAfter(c *claim, w word) int64 {
 
 // hear adds the news in a word to the fact that is recorded next.
 func (x *call) hear(f *fact, c *claim, w word) {
-	w = x.newsIn(c, w)
+	if w = x.newsIn(c, w); w.amount != nil && !f.manual {
+		x.listIfUnfit(f, c, *w.amount)
+	}
 	x.learn(f, c, w.receipt, w.amount)
 	if len(w.receipt) > 0 {
 		if f.status.receiptFrom = w.from; w.from == fromFinalAnswer {
@@ -95,6 +97,13 @@ func (x *call) hear(f *fact, c *claim, w word) {
 	}
 	if w.amount != nil {
 		f.status.amountFrom = max(c.amountFrom, min(w.from, fromReport))
+	}
+}
+
+// listIfUnfit is for an amount that may come too late to be refused, since its call has been made.
+func (x *call) listIfUnfit(f *fact, c *claim, amount int64) {
+	if x.pastItsYes(c, amount) != nil {
+		f.status.flags |= flagContradicted
 	}
 }
 
