@@ -37,8 +37,8 @@ def main(hotel: str, trip: str, saved: str) -> None:
             ledger.serve(provider)
         graph = build(hotel).compile(checkpointer=saver)
         config = {"configurable": {"thread_id": hotel}}  # So the retry starts a conversation of its own.
-        is_paused = bool(graph.get_state(config).interrupts)
-        given = Command(resume=True) if is_paused else {"messages": [("user", approved_trip.ASK)]}
+        answers = {question.id: True for question in graph.get_state(config).interrupts}
+        given = Command(resume=answers) if answers else {"messages": [("user", approved_trip.ASK)]}
         run_graph(ledger, graph, given, config, task=trip, step="hotel", requires=[Intent("payment")], lease=2)
 
 

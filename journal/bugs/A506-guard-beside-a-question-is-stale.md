@@ -1,6 +1,6 @@
 # A506: a guarded call beside a question is stale
 
-Status: limit. Some of it is fixed.
+Status: fixed.
 
 A model tester found it. A flight of 200, whose guard only checks a limit, came before the approved room of 900 in each run with a yes, and was STALE.
 
@@ -10,8 +10,7 @@ A model tester found it. A flight of 200, whose guard only checks a limit, came 
 
 Tests: "a cheaper call of another kind may overtake the approved one" in `approvals.test.ts`.
 
-**No cure is left.** Up to that claim, a run that will make the approved call next sends what a run that never will sends. Waiting for the approved call helps only parallel code,
-and there it would also let through each guard that [passes on the other's yes](A502-guarded-node-after-a-yes-is-stale.md). That was not built.
-`test/finds/admitted/two_guards_share_one_approval.py A506` shows what is left.
+**The rest.** A guard now [always calls `ask`](../named-answers.md). One that has not asked is known to be a limit, so its call goes in any order.
+Before that, granting any guarded call of another kind was tried, and paid for calls that nobody was asked about.
 
-**Attempt.** Granting any guarded call of another kind that states its amount was tried. A yes then pays for a call that nobody was asked about: `TestAYesToADiscountPaysNoFlight` and `TestAYesGivesNoMoreMoneyBack` fail. It was not kept.
+Test: `test_a_parallel_call_that_overtakes_the_approved_one` in sdk/python/tests/test_ask.py.

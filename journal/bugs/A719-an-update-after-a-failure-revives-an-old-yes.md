@@ -1,11 +1,11 @@
 # A719: an update after a failure revives an old yes
 
-Status: open.
+Status: fixed.
 
 A model tester found it on real nodes. A room got an unnamed yes, and its node failed. A run with only an update asked about the flight, and one with `None` booked it.
 
 **Cause.** LangGraph hides the old answer from a run with an update, so no pause has noted it.
 
-**Attempt.** A711 covers this only after an earlier pause. `_start_and_note` could also read the pending writes before the loop starts. That came too late to be tested.
+**Fix.** An answer must [name its question](../named-answers.md), and one that does not is Invalid.
 
-**Test.** `test/finds/new-approvals/update_after_a_failure_revives_an_old_yes.py` shows it.
+Tests: `test_a_yes_that_is_delivered_twice_approves_no_later_turn` and `test_an_update_after_a_failure_revives_no_yes` in sdk/python/tests/test_named_answers.py.

@@ -78,8 +78,8 @@ def with_temporal(turns, adapted):
         for turn in turns:
             await asyncio.gather(*(book(**args) for args in turn))
 
-    async def run(ledger, work, environment, *, task, step):
-        await environment.run(as_step(ledger, task=task, step=step)(work))
+    async def run(ledger, work, environment, **names):
+        await environment.run(as_step(ledger, **names)(work))
 
     return (run if adapted else lambda work, environment: environment.run(work)), activity, ActivityEnvironment()
 
@@ -101,7 +101,9 @@ async def ms_a_call(ledger, framework, size, width, adapted):
         await run(agent, given)
 
     began = time.perf_counter()
-    await (run(ledger, agent, given, task=task, step="hotel") if adapted else ledger.run(task, "hotel", bare))
+    await (
+        run(ledger, agent, given, task=task, step="hotel", requires=[]) if adapted else ledger.run(task, "hotel", bare)
+    )
     elapsed = time.perf_counter() - began
     assert len(await ledger.effects(task)) == CALLS
     return elapsed * 1000 / CALLS

@@ -25,7 +25,8 @@ class Scripted:
 
     def __init__(self, task, streamed, tools, script, approved=()):
         self.streamed, self.script = streamed, list(script)
-        self.step = {"task": task, "step": "plan", "lease": 60, "patience": 10}  # So only a release lets a retry in.
+        self.step = {"task": task, "step": "plan", "requires": []}
+        self.step |= {"lease": 60, "patience": 10}  # So only a release lets a retry in.
         self.prompts, self.heard, self.events = [], [], []
         """For each turn, what the user's role had said and the answers to the turn before."""
         self.agent = self.build(tools, approved)

@@ -64,7 +64,13 @@ def agent(way, framework, task, hotel, bank):
             return hotel.book(grant, name)
 
         @il.protect(
-            provider=bank.provider, intent=il.Intent("payment"), amount=lambda cents: cents, budget=budget, name="pay"
+            provider=bank.provider,
+            intent=il.Intent("payment"),
+            purpose="charge",
+            currency="usd",
+            amount=lambda cents: cents,
+            budget=budget,
+            name="pay",
         )
         def pay(grant: il.Grant, cents: int) -> str:
             return bank.charge(grant.token, cents)
@@ -274,7 +280,14 @@ def test_pydantic_ai_may_ask_for_approval_in_a_guard_and_return_a_tool_return(ta
         if not ctx.tool_call_approved:
             raise pydantic_ai.ApprovalRequired
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), before=approved, name="pay")
+    @il.protect(
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        before=approved,
+        name="pay",
+    )
     def pay(grant: il.Grant, ctx: pydantic_ai.RunContext[None], cents: int) -> pydantic_ai.ToolReturn:
         return pydantic_ai.ToolReturn(bank.charge(grant.token, cents), metadata={"cents": cents})
 
@@ -285,7 +298,7 @@ def test_pydantic_ai_may_ask_for_approval_in_a_guard_and_return_a_tool_return(ta
 
 
 def test_openai_s_approval_policy_is_not_passed_by_a_coerced_argument(task, bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), purpose="charge", currency="usd", name="pay")
     def pay(grant: il.Grant, cents: int) -> str:
         return bank.charge(grant.token, cents)
 
@@ -326,7 +339,14 @@ def test_openai_keeps_the_caller_s_hooks_filter_and_error_handling(task, ledger)
 
 
 def test_a_payment_does_not_overtake_the_booking_that_it_needs_and_that_waits_for_approval(agent, hotel, bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")], name="settle")
+    @il.protect(
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        needs=[il.Intent("lodging")],
+        name="settle",
+    )
     def settle(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 
@@ -380,7 +400,7 @@ def test_pydantic_ai_holds_a_charge_for_a_booking_that_a_toolset_or_a_handler_tu
     def book(grant: il.Grant) -> str:
         return hotel.book(grant)
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), purpose="charge", currency="usd", name="pay")
     def pay(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 
@@ -414,7 +434,7 @@ def test_openai_does_not_send_a_charge_whose_booking_has_no_answer_yet(task, hot
     def book(grant: il.Grant) -> str:
         return hotel.book(grant)
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), purpose="charge", currency="usd", name="pay")
     def pay(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 
@@ -500,7 +520,14 @@ def test_an_approval_is_asked_again_if_what_it_needs_has_changed(agent, ledger, 
     def move(grant: il.Grant, name: str) -> str:
         return hotel.book(grant, name)
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")], name="settle")
+    @il.protect(
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        needs=[il.Intent("lodging")],
+        name="settle",
+    )
     def settle(grant: il.Grant, cents: int) -> str:
         return bank.charge(grant.token, cents)
 
@@ -519,7 +546,14 @@ def test_an_old_approval_does_not_pass_for_a_call_with_the_same_id(agent, ledger
     def move(grant: il.Grant, name: str) -> str:
         return hotel.book(grant, name)
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")], name="settle")
+    @il.protect(
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        needs=[il.Intent("lodging")],
+        name="settle",
+    )
     def settle(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 
@@ -555,9 +589,14 @@ def test_a_call_that_a_later_request_has_overruled_ends_the_run(agent, ledger, t
     assert trip.script == ["Sorry."] and hotel.standing() == []
 
 
-def test_a_model_that_only_talks_finishes_a_step_only_if_it_may(agent):
-    with pytest.raises(il.Unmet, match="no protected call"):
-        agent("Your room is booked.")()
+def test_a_run_must_say_what_its_step_is_for(agent, hotel):
+    unsaid = agent([book("Harbour")], "Your room is booked and paid.")
+    del unsaid.step["requires"]
+    with pytest.raises(TypeError, match="requires="):
+        unsaid()
+    assert hotel.standing() == []
+    with pytest.raises(il.Unmet):
+        agent("Your room is booked.")(requires=[il.Intent("lodging")])
     assert agent("Check-in is at three.")(requires=[]).result == "Check-in is at three."
 
 

@@ -40,7 +40,7 @@ class Trip:
 
     def book(self, cents):
         def work(attempt):
-            options = {"purpose": "book", "amount": cents, "request": cents, "if_differs": "swap"}
+            options = {"purpose": "book", "currency": "usd", "amount": cents, "request": cents, "if_differs": "swap"}
             attempt.perform(ROOM, self.hotel.book, provider=self.hotel.provider, **options)
 
         self.room = cents
@@ -49,7 +49,7 @@ class Trip:
     def currency(self):
         if self.doomed:
             raise Death
-        return ""
+        return "usd"
 
     def price(self, room):
         return room + self.fee
@@ -209,7 +209,7 @@ def test_a_decline_does_not_raise_what_a_yes_covers(ledger, task, hotel, bank, d
 
 
 def test_a_misspelt_tool_stops_its_turn(task, bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), purpose="charge", currency="usd", name="pay")
     def pay(grant) -> str:
         return bank.charge(grant.token, 900)
 
@@ -232,11 +232,21 @@ def test_a_plain_tool_beside_an_approved_charge_needs_no_second_yes(task, hotel,
     def book() -> str:
         return (
             il.Attempt.current()
-            .perform(ROOM, hotel.book, provider=hotel.provider, amount=300, request="a room")
+            .perform(
+                ROOM, hotel.book, provider=hotel.provider, amount=300, purpose="book", currency="usd", request="a room"
+            )
             .receipt
         )
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[ROOM], amount=il.total, name="pay")
+    @il.protect(
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        needs=[ROOM],
+        amount=il.total,
+        name="pay",
+    )
     def pay(grant) -> str:
         return bank.charge(grant.token, grant.amount)
 
@@ -259,7 +269,9 @@ def test_a_retried_yes_is_handed_its_new_charge(ledger, task, hotel, framework):
             return grant.token
 
         call.__name__ = purpose
-        return il.protect(provider=provider, intent=intent, purpose=purpose, name=purpose, **options)(call)
+        return il.protect(provider=provider, intent=intent, purpose=purpose, currency="usd", name=purpose, **options)(
+            call
+        )
 
     def fail(_):
         raise ConnectionError

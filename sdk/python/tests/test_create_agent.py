@@ -10,6 +10,7 @@ import uuid
 from contextlib import nullcontext
 
 import pytest
+from answers import Answer, answering
 from conftest import dev_cluster
 from langchain.agents import create_agent
 from langchain.agents.middleware import (
@@ -29,7 +30,7 @@ from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.types import Command, interrupt
 
 import intentledger as il
-from intentledger.langgraph import arun_graph, run_graph
+from intentledger.langgraph import arun_graph, cancel_any_effect, cancel_effect, run_graph
 
 ASK, ROOM = {"messages": [("user", "Go.")]}, il.Intent("lodging")
 HARBOUR, FULL, PAY = ("book", {"name": "Harbour"}), ("book", {"name": "Full"}), ("pay", {"cents": 300})
@@ -62,12 +63,13 @@ def reviewing(tool, **options):
 
 
 def decide(kind, **more):
-    return Command(resume={"decisions": [{"type": kind, **more}]})
+    return Answer({"decisions": [{"type": kind, **more}]})
 
 
 @pytest.fixture(params=["blocking", "asyncio"])
 def run(request, ledger, task):
     def run(graph, given=ASK, thread="1", **options):
+        options.setdefault("requires", [])
         config = {"configurable": {"thread_id": thread}}
 
         async def arun():
@@ -78,7 +80,7 @@ def run(request, ledger, task):
             return asyncio.run(arun())
         return run_graph(ledger, graph, given, config, task=task, step="trip", **options)
 
-    return run
+    return answering(run)
 
 
 @pytest.fixture
@@ -94,7 +96,15 @@ def book(hotel):
 
 
 def payment(bank, **options):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=lambda cents: cents, name="pay", **options)
+    @il.protect(
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        amount=lambda cents: cents,
+        name="pay",
+        **options,
+    )
     def pay(grant, cents: int) -> str:
         """Charges the card."""
         return bank.charge(grant.token, cents)
@@ -201,17 +211,17 @@ def test_an_approval_is_asked_again_if_what_it_needs_has_changed(run, ledger, ta
     graph = agent([pay], [PAY], [("pay", {"cents": 450})], "Done.")
     assert [i.value for i in run(graph).interrupts] == [300]
     ledger.run(task, "change", lambda _: book("Station"))
-    assert [i.value for i in run(graph, Command(resume=True)).interrupts] == [450] and bank.total() == 0
-    assert run(graph, Command(resume=True)).result == "Done." and bank.total() == 450
+    assert [i.value for i in run(graph, Answer(True)).interrupts] == [450] and bank.total() == 0
+    assert run(graph, Answer(True)).result == "Done." and bank.total() == 450
 
 
 def test_an_old_approval_does_not_pay_for_the_room_of_a_retry(run, book, bank):
     tools = [book, payment(bank, before=lambda: interrupt("Pay?"))]
     first = agent(tools, [HARBOUR], [PAY], "Sorry.")
-    assert run(first).interrupts
+    (question,) = run(first).interrupts
     assert run(agent(tools, [("book", {"name": "Station"})], [("pay", {"cents": 450})]), thread="2").interrupts
     with pytest.raises(il.Refused):
-        run(first, Command(resume=True))
+        run(first, Command(resume={question.id: True}))
     assert bank.total() == 0
 
 
@@ -242,7 +252,7 @@ def test_a_briefed_retry_still_keeps_its_room_after_a_pause(run, book, bank, hot
         run(agent([book], [HARBOUR], Crash))
     graph = agent([payment(bank, before=lambda: interrupt("Pay?"))], [PAY], "Done.")
     assert run(graph, thread="2").interrupts
-    assert run(graph, Command(resume=True), thread="2").result == "Done."
+    assert run(graph, Answer(True), thread="2").result == "Done."
 
 
 def test_a_step_is_not_done_once_its_room_has_ended(run, ledger, book, hotel):
@@ -267,7 +277,7 @@ def test_a_call_whose_answer_was_rewritten_has_still_run(run, tools, hotel):
 def test_observe_only_mode_holds_no_turn_back(task, tools, bank):
     graph = agent(tools, [FULL, PAY], AIMessage("So", response_metadata={"finish_reason": "length"}), saved=False)
     with il.Ledger(observe_only=True) as observing:
-        assert run_graph(observing, graph, ASK, task=task, step="trip").result == "So"
+        assert run_graph(observing, graph, ASK, task=task, step="trip", requires=[]).result == "So"
     assert bank.total() == 300
 
 
@@ -355,7 +365,7 @@ def test_a_middleware_that_retries_tools_does_not_ask_again_after_a_no(run, bank
     graph = agent([pay], [PAY], "Sorry.", middleware=[ToolRetryMiddleware(initial_delay=0)])
     run(graph)
     with pytest.raises(il.Unmet):
-        run(graph, Command(resume=False))
+        run(graph, Answer(False))
     assert bank.total() == 0
 
 
@@ -386,6 +396,8 @@ def test_a_price_that_has_risen_since_its_approval_is_asked_about_again(run, ban
     @il.protect(
         provider=bank.provider,
         intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
         amount=lambda: prices[-1],
         before=lambda: interrupt(prices[-1]),
         name="pay",
@@ -397,8 +409,8 @@ def test_a_price_that_has_risen_since_its_approval_is_asked_about_again(run, ban
     graph = agent([pay], [("pay", {})], [("pay", {})], "Done.")
     assert [i.value for i in run(graph).interrupts] == [300]
     prices.append(900)
-    assert [i.value for i in run(graph, Command(resume=True)).interrupts] == [900] and bank.total() == 0
-    assert run(graph, Command(resume=True)).result == "Done." and bank.total() == 900
+    assert [i.value for i in run(graph, Answer(True)).interrupts] == [900] and bank.total() == 0
+    assert run(graph, Answer(True)).result == "Done." and bank.total() == 900
 
 
 def test_a_person_may_edit_what_they_approve(run, tools, bank):
@@ -408,9 +420,36 @@ def test_a_person_may_edit_what_they_approve(run, tools, bank):
     assert bank.total() == 250
 
 
-def test_a_model_that_only_talks_finishes_a_step_only_if_it_may(run, tools):
-    with pytest.raises(il.Unmet, match="no protected call") as unmet:
-        run(agent(tools, "Your room is booked."))
+@pytest.mark.parametrize("may", [False, True])
+@pytest.mark.parametrize("amended", [False, True])
+def test_a_model_cancels_another_steps_room_only_if_it_may(run, ledger, task, hotel, may, amended):
+    def stay(attempt, **options):
+        return attempt.perform(ROOM, hotel.book, provider=hotel.provider, request=attempt.step, **options).token
+
+    room = ledger.run(task, "earlier", stay)
+    if amended:  # The last part is this step's own.
+        with ledger.begin(task, "trip") as attempt:
+            room = stay(attempt, amends=room)
+    graph = agent([cancel_any_effect if may else cancel_effect], [("cancel_effect", {"token": room})], "Done.")
+    with nullcontext() if may else pytest.raises(il.Unmet):
+        run(graph)
+    assert bool(hotel.standing()) != may
+
+
+def test_a_model_that_swaps_a_room_may_cancel_another_steps_charge_for_it(run, ledger, task, hotel, book):
+    options = {"provider": hotel.provider, "request": "bill", "purpose": "charge", "currency": "usd", "needs": [ROOM]}
+    charge = ledger.run(
+        task, "earlier", lambda a: book("Larch") and a.perform(il.Intent("payment"), hotel.book, **options).token
+    )
+    graph = agent([book, cancel_effect], [HARBOUR], [("cancel_effect", {"token": charge})], "Done.")
+    assert run(graph).result == "Done." and hotel.standing() == ["Harbour"]
+
+
+def test_a_graph_must_say_what_its_step_is_for(run, ledger, task, tools):
+    with pytest.raises(TypeError, match="requires="):
+        run_graph(ledger, agent(tools), ASK, task=task, step="trip")
+    with pytest.raises(il.Unmet) as unmet:
+        run(agent(tools, "Your room is booked."), requires=[ROOM])
     assert unmet.value.result == "Your room is booked."
     assert run(agent(tools, "Check-in is at three."), requires=[]).result == "Check-in is at three."
 
@@ -476,5 +515,5 @@ def test_a_charge_waits_for_its_room_through_failovers(binary, tmp_path, hotel, 
         for provider in hotel.provider, bank.provider:
             ledger.set_provider(provider)
         with nullcontext() if paid else pytest.raises(il.Unmet):
-            run_graph(ledger, graph, ASK, task="trip", step="trip", lease=60)
+            run_graph(ledger, graph, ASK, task="trip", step="trip", requires=[], lease=60)
     assert (paid_early, bank.total()) == ([0], paid)

@@ -6,8 +6,9 @@ from contextlib import suppress
 import pydantic_ai
 import pytest
 import scripted_agents
+from answers import Answer, addressed
 from langchain.agents.middleware import after_model, wrap_tool_call
-from langgraph.types import Command, interrupt
+from langgraph.types import interrupt
 from test_create_agent import ROOM, agent, decide, reviewing
 
 import intentledger as il
@@ -20,13 +21,13 @@ ASKED = {"cents": 300, "note": "Thanks"}
 def in_graph(ledger, task, pay, answer, *middleware):
     graph = agent([pay], [("pay", ASKED)], "Done.", middleware=list(middleware))
     config = {"configurable": {"thread_id": "1"}}
-    assert run_graph(ledger, graph, {"messages": ["Pay."]}, config, task=task, step="pay").interrupts
-    return lambda: run_graph(ledger, graph, answer, config, task=task, step="pay")
+    asked = run_graph(ledger, graph, {"messages": ["Pay."]}, config, task=task, step="pay", requires=[]).interrupts
+    return lambda: run_graph(ledger, graph, addressed(answer, asked), config, task=task, step="pay", requires=[])
 
 
 def by_decision(ledger, task, pay, edit):
     decision = {"type": "edit", "edited_action": {"name": "pay", "args": ASKED | edit}}
-    return in_graph(ledger, task, pay, Command(resume={"decisions": [decision]}), *reviewing("pay"))
+    return in_graph(ledger, task, pay, Answer({"decisions": [decision]}), *reviewing("pay"))
 
 
 def by_middleware(ledger, task, pay, edit):
@@ -46,7 +47,7 @@ def by_state(ledger, task, pay, edit):
             }
         return None
 
-    return in_graph(ledger, task, pay, Command(resume={"args": ASKED | edit}), review)
+    return in_graph(ledger, task, pay, Answer({"args": ASKED | edit}), review)
 
 
 def by_override(ledger, task, pay, edit):
@@ -81,7 +82,15 @@ def test_an_edit_covers_no_moved_quote(ledger, task, hotel, bank, ask, shape, ed
 
     amount = from_needs if shape == "from needs" else lambda cents: cents + fee
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[ROOM], amount=amount, name="charge")
+    @il.protect(
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        needs=[ROOM],
+        amount=amount,
+        name="charge",
+    )
     def charge(grant, cents: int, note: str) -> str:
         return bank.charge(grant.token, grant.amount)
 
@@ -93,7 +102,11 @@ def test_an_edit_covers_no_moved_quote(ledger, task, hotel, bank, ask, shape, ed
     ledger.run(
         task,
         "book",
-        lambda a: a.perform(ROOM, hotel.book, provider=hotel.provider, amount=100, request="a room").receipt,
+        lambda a: (
+            a.perform(
+                ROOM, hotel.book, provider=hotel.provider, amount=100, purpose="book", currency="usd", request="a room"
+            ).receipt
+        ),
     )
     answer, fee = ask(ledger, task, pay, edit), rise
     with suppress(il.Unmet):

@@ -2,12 +2,13 @@ import asyncio
 import re
 
 import pytest
+from answers import Answer, answering
 from langchain_core.messages import AIMessage
 from langchain_core.tools import tool
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import tools_condition
-from langgraph.types import Command, interrupt
+from langgraph.types import interrupt
 
 import intentledger as il
 from intentledger.langgraph import arun_graph, cancel_effect, keep_effect, run_graph, tool_node
@@ -78,15 +79,17 @@ def book(name, dates):
 
 @pytest.fixture(params=["blocking", "asyncio", "asyncio with blocking tools"])
 def agent(request, ledger, task, hotel):
-    names = {"task": task, "step": "plan", "lease": 60, "patience": 10}  # So only a release lets a retry in.
+    names = {"task": task, "step": "plan", "requires": []}
+    names |= {"lease": 60, "patience": 10}  # So only a release lets a retry in.
 
     async def arun(*args, **more):
         async with il.AsyncLedger() as client:
-            return await arun_graph(client, *args, **names, **more)
+            return await arun_graph(client, *args, **names | more)
 
+    @answering
     def run(*args, **more):
         if request.param == "blocking":
-            return run_graph(ledger, *args, **names, **more)
+            return run_graph(ledger, *args, **names | more)
         return asyncio.run(arun(*args, **more))
 
     return lambda *script, **options: Agent(run, hotel, *script, is_async=request.param == "asyncio", **options)
@@ -134,21 +137,21 @@ def test_a_briefed_retry_need_not_repeat_anything(agent, hotel):
 def test_a_pause_releases_the_step_and_resumes(agent, hotel, rest):
     trip = agent([book("Harbour", MAY)], [("approval", {})], *rest, "Done.")
     assert [i.value for i in trip().interrupts] == ["Go on?"]
-    assert trip(Command(resume="yes")).result == "Done."
+    assert trip(Answer("yes")).result == "Done."
     assert hotel.standing() == ["Harbour", "Station"][: 1 + len(rest)]
 
 
 def test_parallel_calls_book_once_though_a_pause_repeats_them(agent, hotel):
     trip = agent([book("Harbour", MAY), book("Station", JUNE), ("approval", {})], "Done.")
     assert trip().interrupts
-    assert trip(Command(resume="yes")).result == "Done."
+    assert trip(Answer("yes")).result == "Done."
     assert hotel.standing() == ["Harbour", "Station"]
 
 
 def test_an_interrupt_inside_a_call_still_pauses(agent, hotel):
     trip = agent([book("Palace", MAY)], "Done.")
     assert trip().interrupts and hotel.standing() == []
-    assert trip(Command(resume="yes")).result == "Done."
+    assert trip(Answer("yes")).result == "Done."
     assert hotel.standing() == ["Palace"]
 
 

@@ -7,6 +7,7 @@ from typing import Annotated, TypedDict
 from unittest.mock import patch
 
 import pytest
+from answers import Answer, answering
 from langchain_core.callbacks import BaseCallbackHandler
 from langchain_core.messages import AIMessage
 from langgraph.checkpoint.memory import InMemorySaver
@@ -51,6 +52,8 @@ def ask():
 @pytest.fixture(params=["blocking", "asyncio"])
 def run(request, ledger, task):
     def run(graph, given, config=THREAD, **options):
+        options.setdefault("requires", [])
+
         async def arun():
             async with il.AsyncLedger() as client:
                 return await arun_graph(client, graph, given, config, task=task, step="trip", **options)
@@ -59,7 +62,7 @@ def run(request, ledger, task):
             return asyncio.run(arun())
         return run_graph(ledger, graph, given, config, task=task, step="trip", **options)
 
-    return run
+    return answering(run)
 
 
 @pytest.fixture
@@ -122,8 +125,8 @@ def test_a_resume_remembers_what_its_checkpoints_hold(run, book, hotel, shape):
         "subgraph around": saved(chain(book, ask, ask, second)),
         "@task": flow,
     }[shape]
-    assert run(graph, {"log": []}).interrupts and run(graph, Command(resume=1)).interrupts
-    assert not run(graph, Command(resume=1)).interrupts
+    assert run(graph, {"log": []}).interrupts and run(graph, Answer(1)).interrupts
+    assert not run(graph, Answer(1)).interrupts
     assert hotel.standing() == ["Larch", "Quay"]
 
 
@@ -134,7 +137,7 @@ def test_a_state_that_is_a_list(run, book, hotel):
     builder.add_edge(START, "model").add_edge("model", "tools").add_edge("tools", "ask")
     graph = builder.compile(checkpointer=InMemorySaver())
     assert [i.value for i in run(graph, [("user", "Go.")]).interrupts] == ["Go on?"]
-    assert run(graph, Command(resume="Done.")).result == "Done." and hotel.standing() == ["Larch"]
+    assert run(graph, Answer("Done.")).result == "Done." and hotel.standing() == ["Larch"]
 
 
 @pytest.mark.parametrize("nest", [lambda node: node, chain], ids=["node", "subgraph"])
@@ -143,7 +146,7 @@ def test_a_node_that_runs_again_and_chooses_otherwise_drifts(run, book, hotel, n
     graph = saved(nest(lambda: (book(next(choices)), ask())))
     assert run(graph, {"log": []}).interrupts
     with pytest.raises(il.Drift):
-        run(graph, Command(resume=1))
+        run(graph, Answer(1))
     assert hotel.standing() == ["Larch"]
 
 
@@ -157,7 +160,7 @@ def test_an_effect_stays_forgotten_once_its_node_has_run_again_without_it(run, b
         run(graph, {"log": []})
     assert run(graph, None).interrupts
     with pytest.raises(il.Drift):
-        run(graph, Command(resume=1))
+        run(graph, Answer(1))
     assert hotel.standing() == ["Larch"]
 
 
@@ -181,7 +184,7 @@ def test_a_call_that_was_left_undone_is_still_undone_after_a_pause(run, book):
 
     graph = saved(try_to_book, ask)
     assert run(graph, {"log": []}).interrupts
-    for given in (Command(resume=1), None):
+    for given in (Answer(1), None):
         with pytest.raises(il.Unmet, match="lodging for full"):
             run(graph, given)
     assert run(graph, None, allow_undone=True).result == {"log": [None, 1]}
@@ -203,11 +206,11 @@ def test_a_graph_does_not_finish_on_an_effect_that_was_cancelled_during_its_paus
     graph = saved(book, cancel if canceller == "the graph" else str, ask)
     assert run(graph, {"log": []}).interrupts
     if canceller == "the graph":
-        assert not run(graph, Command(resume=1)).interrupts
+        assert not run(graph, Answer(1)).interrupts
     else:
         ledger.run(task, "undo", cancel)
         with pytest.raises(il.Undone):
-            run(graph, Command(resume=1))
+            run(graph, Answer(1))
 
 
 def pruned(graph):
@@ -229,19 +232,26 @@ def test_a_graph_that_cannot_show_its_past_does_not_go_on_without_its_room(run, 
     assert run(wrapped(graph) if resumed is wrapped else graph, {"log": []}).interrupts
     ledger.run(task, "call-off", lambda attempt: attempt.cancel(next(iter(hotel.rooms))).state)
     with pytest.raises(il.Undone):
-        run(resumed(graph), Command(resume=1))
+        run(resumed(graph), Answer(1))
     assert not went_on
 
 
 def test_a_wrapped_graph_remembers_its_calls(run, book, hotel):
     graph = wrapped(saved(book, ask))
     assert run(graph, {"log": []}).interrupts
-    assert run(graph, Command(resume=1)).result == {"log": ["Larch", 1]}
+    assert run(graph, Answer(1)).result == {"log": ["Larch", 1]}
 
 
 @pytest.mark.parametrize("wrap", [wrapped, lambda graph: graph | (lambda state: state)], ids=["bound", "in a sequence"])
 def test_a_wrapped_graph_does_not_pay_on_an_approval_from_before_a_change(run, book, ledger, task, bank, wrap):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[il.Intent("lodging")], name="pay")
+    @il.protect(
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        needs=[il.Intent("lodging")],
+        name="pay",
+    )
     def pay(grant):
         return bank.charge(grant.token, 300 * len(grant.needs))
 
@@ -250,7 +260,7 @@ def test_a_wrapped_graph_does_not_pay_on_an_approval_from_before_a_change(run, b
     assert run(graph, {"log": []}).interrupts
     ledger.run(task, "add", lambda _: book("Quay"))
     with pytest.raises(il.Stale):
-        run(graph, Command(resume=1))
+        run(graph, Answer(1))
     assert bank.total() == 0
 
 
@@ -268,7 +278,7 @@ def test_a_graph_that_was_paused_with_no_view_goes_on_only_if_its_room_stands(ru
     with ledger.begin(task, "trip") as attempt:  # Its calls are on record, but no pause and no view.
         attempt._state.calls.locate = _memory._place
         with patch("intentledger.langgraph._invocation._unattended", return_value=None):  # As under 0.7.0.
-            graph.invoke({"log": []}, THREAD)
+            (question,) = graph.invoke({"log": []}, THREAD)["__interrupt__"]
     (token,) = tokens
     if gone == "cancelled by another step":
         ledger.run(task, "call-off", lambda attempt: attempt.cancel(token).state)
@@ -276,5 +286,5 @@ def test_a_graph_that_was_paused_with_no_view_goes_on_only_if_its_room_stands(ru
         ledger.report(token, "ended")
     is_refused = gone in ("cancelled by another step", "ended")
     with pytest.raises(il.Undone) if is_refused else nullcontext():
-        run(graph, Command(resume=1))
+        run(graph, Command(resume={question.id: 1}))
     assert bool(went_on) != is_refused

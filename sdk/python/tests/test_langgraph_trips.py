@@ -6,12 +6,13 @@ import time
 from functools import partial
 
 import pytest
+from answers import Answer, answering
 from langchain_core.messages import AIMessage
 from langchain_core.tools import tool
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import tools_condition
-from langgraph.types import Command, interrupt
+from langgraph.types import interrupt
 
 import intentledger as il
 from intentledger.langgraph import arun_graph, cancel_effect, keep_effect, run_graph, tool_node
@@ -35,7 +36,15 @@ class Agent:
             return il.Pending(receipt) if name == "Slow" else receipt
 
         @tool
-        @il.protect(provider=hotel.provider, intent=CHARGE, needs=[ROOM], if_differs="replace", name="pay")
+        @il.protect(
+            provider=hotel.provider,
+            intent=CHARGE,
+            purpose="charge",
+            currency="usd",
+            needs=[ROOM],
+            if_differs="replace",
+            name="pay",
+        )
         def pay(grant: il.Grant) -> str:
             """Pays for the room."""
             return hotel.book(grant, f"paid {grant.needs[0].receipt}")
@@ -86,11 +95,12 @@ def run(request, ledger, task):
             return await arun_graph(client, agent.graph, given, config, task=task, step="trip", **options)
 
     def run(agent, given=ASK, **options):
+        options.setdefault("requires", [])
         if request.param == "asyncio":
             return asyncio.run(arun(agent, given, **options))
         return run_graph(ledger, agent.graph, given, config, task=task, step="trip", **options)
 
-    return run
+    return answering(run)
 
 
 @pytest.fixture
@@ -143,4 +153,4 @@ def test_a_model_hears_that_a_booking_is_pending(run, agent):
 def test_a_graph_resumes_after_changing_its_own_effect(run, agent, change, if_differs):
     model = agent(book("Harbour"), change, [("approval", {})], if_differs=if_differs)
     assert run(model).interrupts
-    assert run(model, Command(resume="yes")).result == "Done."
+    assert run(model, Answer("yes")).result == "Done."

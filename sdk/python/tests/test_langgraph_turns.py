@@ -7,6 +7,7 @@ from contextlib import nullcontext
 from typing import Annotated
 
 import pytest
+from answers import Answer, addressed
 from langchain_core.messages import AIMessage, ToolMessage
 from langchain_core.runnables import RunnableConfig
 from langchain_core.tools import InjectedToolCallId, tool
@@ -58,11 +59,13 @@ class Trip:
     def run(self, given):
         async def arun():
             async with il.AsyncLedger() as client:
-                return await arun_graph(client, self.graph, given, self.config, task=self.task, step="trip")
+                return await arun_graph(
+                    client, self.graph, given, self.config, task=self.task, step="trip", requires=[]
+                )
 
         if self.mode == "asyncio":
             return asyncio.run(arun())
-        return run_graph(self.ledger, self.graph, given, self.config, task=self.task, step="trip")
+        return run_graph(self.ledger, self.graph, given, self.config, task=self.task, step="trip", requires=[])
 
 
 @pytest.fixture(params=["threads", "asyncio", "serial", "sends"])
@@ -81,6 +84,8 @@ def tools(request, hotel, bank):
     @il.protect(
         provider=hotel.provider,
         intent=lambda guest, night: il.Intent("lodging", guest, il.Span(il.day(night), il.day(night) + 1)),
+        purpose="book",
+        currency="usd",
         budget="trip",
         amount=lambda name: PRICES.get(name, 0),
         before=None if queued else approve,
@@ -91,7 +96,13 @@ def tools(request, hotel, bank):
         return hotel.book(grant, name)
 
     @il.protect(
-        provider=bank.provider, intent=il.Intent("payment"), budget="trip", amount=lambda cents: cents, name="charge"
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        budget="trip",
+        amount=lambda cents: cents,
+        name="charge",
     )
     def charge(grant, cents: int) -> str:
         """Charges the card."""
@@ -196,11 +207,11 @@ def test_a_cancel_is_not_sent_beside_a_booking_that_would_be_refused(trip, tools
 @parallel
 def test_a_cancel_waits_for_the_approval_of_its_turn(trip, tools, hotel):
     booked_before(trip, tools)
-    assert trip.start(
+    asked = trip.start(
         tools, ("cancel_effect", {"token": next(iter(hotel.rooms))}), ("book", {"name": "Grand"})
     ).interrupts
     with pytest.raises(il.Unmet):
-        trip.run(Command(resume=False))
+        trip.run(addressed(Answer(False), asked))
     assert hotel.standing() == ["Larch"]
 
 
@@ -231,9 +242,8 @@ def test_a_turn_is_withheld_if_a_queued_call_has_yet_to_be_approved(ledger, task
 
 
 @parallel
-@pytest.mark.parametrize("by_id", [True, False])
 @pytest.mark.parametrize("protected", [True, False], ids=["in before", "in plain tools"])
-def test_each_answer_goes_to_its_own_question(trip, hotel, bank, by_id, protected):
+def test_each_answer_goes_to_its_own_question(trip, hotel, bank, protected):
     def ask_about_room():
         time.sleep(0.2)
         return interrupt("Book?")
@@ -247,7 +257,12 @@ def test_each_answer_goes_to_its_own_question(trip, hotel, bank, by_id, protecte
         return hotel.book(grant)
 
     @il.protect(
-        provider=bank.provider, intent=il.Intent("payment"), before=ask_about_card if protected else None, name="charge"
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        before=ask_about_card if protected else None,
+        name="charge",
     )
     def charge(grant) -> str:
         """Charges the card."""
@@ -263,7 +278,7 @@ def test_each_answer_goes_to_its_own_question(trip, hotel, bank, by_id, protecte
             (question,) = run.interrupts
             asked.append(question.value)
             answer = question.value == "Book?"
-            run = trip.run(Command(resume={question.id: answer} if by_id else answer))
+            run = trip.run(Command(resume={question.id: answer}))
     assert asked == ["Book?", "Charge?"] and bank.total() == 0
 
 
@@ -351,9 +366,11 @@ def test_a_pause_does_not_lift_the_drift_guard(ledger, task, tools, bank):
     builder = StateGraph(MessagesState).add_node(model).add_node("tools", tool_node([*tools, ask]))
     builder.add_edge(START, "model").add_conditional_edges("model", tools_condition).add_edge("tools", "model")
     graph, config = builder.compile(checkpointer=InMemorySaver()), {"configurable": {"thread_id": "1"}}
-    assert run_graph(ledger, graph, {"messages": [("user", "Go.")]}, config, task=task, step="trip").interrupts
+    asked = run_graph(
+        ledger, graph, {"messages": [("user", "Go.")]}, config, task=task, step="trip", requires=[]
+    ).interrupts
     with pytest.raises(il.Unmet):
-        run_graph(ledger, graph, Command(resume=True), config, task=task, step="trip")
+        run_graph(ledger, graph, addressed(Answer(True), asked), config, task=task, step="trip", requires=[])
     assert bank.total() == 0
 
 
@@ -375,7 +392,13 @@ def test_no_room_is_booked_if_a_shared_card_cannot_pay_for_it(trip, ledger, task
         return hotel.book(grant, name)
 
     @il.protect(
-        provider=bank.provider, intent=il.Intent("payment"), amount=300, accounts=lambda card: card, name="charge"
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        amount=300,
+        accounts=lambda card: card,
+        name="charge",
     )
     def charge(grant, card: str) -> str:
         """Charges the card."""

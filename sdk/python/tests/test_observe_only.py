@@ -50,7 +50,7 @@ def test_a_graph_waits_for_no_ledger(silent_ledger, task, hotel):
     agent = Agent(None, hotel, [book("Harbour"), book("Station")], "Done.", if_differs="refuse")
     with il.Ledger(**silent_ledger) as ledger:
         config = {"configurable": {"thread_id": task}}
-        assert run_graph(ledger, agent.graph, ASK, config, task=task, step="plan").result == "Done."
+        assert run_graph(ledger, agent.graph, ASK, config, task=task, step="plan", requires=[]).result == "Done."
     assert hotel.standing() == ["Harbour", "Station"]
 
 
@@ -141,7 +141,7 @@ def test_a_run_may_be_left_before_its_end(silent_ledger, task):
         agent = Pydantic(task, False, [], ["Done."]).agent
         async with (
             il.AsyncLedger(**silent_ledger) as ledger,
-            iter_agent(ledger, agent, "Go.", task=task, step="s") as run,
+            iter_agent(ledger, agent, "Go.", task=task, step="s", requires=[]) as run,
         ):
             return run
 

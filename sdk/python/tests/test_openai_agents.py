@@ -28,7 +28,7 @@ def book(hotel):
 
 @pytest.fixture
 def pay(bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), purpose="charge", currency="usd", name="pay")
     def pay(grant: il.Grant) -> str:
         return bank.charge(grant.token, 300)
 

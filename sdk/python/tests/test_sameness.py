@@ -180,7 +180,7 @@ def graph_calling(ledger, task, tools, name):
     builder = StateGraph(MessagesState).add_node(model).add_node("tools", tool_node(tools)).add_node(answer)
     graph = builder.add_edge(START, "model").add_edge("model", "tools").add_edge("tools", "answer").compile()
     with pytest.raises(LookupError) as told:
-        run_graph(ledger, graph, {"messages": []}, task=task, step="plan")
+        run_graph(ledger, graph, {"messages": []}, task=task, step="plan", requires=[])
     return told.value.args[0]
 
 

@@ -73,11 +73,13 @@ class Finished(LedgerError):
 
 
 class Paused(LedgerError):
-    """`pause` has stored a question and released the step. After a yes, run the step again with this `approval`."""
+    """`ask` or `pause` has stored a question and released the step. After a yes, run the step with this `approval`."""
 
-    def __init__(self, message: str, approval: str = "") -> None:
+    def __init__(self, message: str, approval: str = "", key: str = "") -> None:
         super().__init__(message)
         self.approval = approval
+        self.key = key
+        """What is being asked, as given to `ask` or `pause`. Of parallel calls, it may be another call's."""
 
 
 class Declined(Exception):

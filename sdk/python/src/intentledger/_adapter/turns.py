@@ -14,7 +14,7 @@ from .._gen.intentledger.v1 import ledger_pb as pb
 from .._protect import has_guard, plan_of
 from .._tool_call import tool_call_of
 from .arguments import normalized
-from .tools import cancel_effect, keep_effect
+from .tools import CANCELS, keep_effect
 
 
 class Planned(NamedTuple):
@@ -45,7 +45,7 @@ class Planned(NamedTuple):
 
 
 def is_protected(function: object) -> bool:
-    return plan_of(function) is not None or function in (keep_effect, cancel_effect)
+    return plan_of(function) is not None or function in (keep_effect, *CANCELS)
 
 
 def member_of(attempt: BaseAttempt, call: Planned) -> Member:
@@ -68,7 +68,7 @@ def _asks(attempt: BaseAttempt, call: Planned) -> list[Ask]:
         return [attempt._effect(*plan(call.arguments()))]
     if call.function is keep_effect:
         return [Keep(call.arguments()["token"])]
-    return [Cancel(call.arguments()["token"])] if call.function is cancel_effect else []
+    return [Cancel(call.arguments()["token"])] if call.function in CANCELS else []
 
 
 def turn_of(attempt: BaseAttempt, calls: Sequence[Planned], parent: Member | None) -> Turn:

@@ -56,7 +56,7 @@ class Exit:
         return bool(named) and tool not in named
 
     def answers_before(self, interrupt: Interrupt) -> int:
-        """How many answers the task that asks has had. All of one task's interrupts have the same id."""
+        """How many answers the task that asks has had."""
         writes = self.loop.checkpoint_pending_writes
         tasks = {task for task, channel, value in writes if channel == "__interrupt__" and _has(value, interrupt.id)}
         return sum(len(value) for task, channel, value in writes if channel == "__resume__" and task in tasks)

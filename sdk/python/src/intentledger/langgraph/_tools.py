@@ -28,6 +28,7 @@ from ._memory import APPROVED, TOKENS, messages_of, told
 
 keep_effect = tool(tools.keep_effect)
 cancel_effect = tool(tools.cancel_effect)
+cancel_any_effect = tool(tools.cancel_any_effect)
 
 
 def tool_node(tools: Sequence[BaseTool | Callable[..., Any]], *, name: str = "tools") -> ToolNode:
@@ -42,8 +43,7 @@ class _Call:
         self._attempt, self._state, self._call = attempt, attempt._state, call
         self._tools, self._tool = node.tools_by_name, node.tools_by_name.get(call["name"])
         self._told = told(messages_of(runtime.state, node._messages_key)) if self._state.drift.owed else set()
-        self._scratchpad = runtime.config.get("configurable", {}).get("__pregel_scratchpad")
-        self._answers = _answers_in(self._scratchpad)
+        self._answers = _answers_in(runtime.config.get("configurable", {}).get("__pregel_scratchpad"))
         self._member = _turns.join(attempt, call, node, runtime)
         self._pause: BaseException | None = None
         self._output: Any = None
@@ -81,9 +81,6 @@ class _Call:
         if isinstance(error, GraphInterrupt):
             self._pause = error
         elif calls.is_for_the_model(error):
-            # A yes that was delivered twice may be left over. In a subgraph it would answer the model's next question.
-            if self._member.turn.approval and self._scratchpad is not None:
-                self._scratchpad.get_null_resume(True)
             text = calls.refusal(running, error, _turns.schemas_of(self._tools))
             self._output = ToolMessage(text, name=self._call["name"], tool_call_id=self._call["id"], status="error")
         else:

@@ -1,71 +1,47 @@
-"""Temporal: one try of an activity is one attempt, and the tools that it calls are the effects."""
+"""Runs each try of an activity as an attempt."""
 
 import asyncio
 import contextvars
 import functools
 import inspect
-import json
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Any, ParamSpec, TypeVar, cast
 
 from temporalio import activity
-from temporalio.api.common.v1 import Payload
-from temporalio.common import RawValue
 from temporalio.exceptions import ApplicationError
 
-from ._adapter.approval import Approval
-from ._adapter.holder import Try
-from ._asyncio import AsyncAttempt, AsyncLedger
-from ._base import BaseAttempt, StepOptions
-from ._blocking import Attempt, Ledger
-from ._engine import Pulse, while_waiting
-from ._input import whole
-from ._model import Intent
-from ._one_call import OneCall, one_call_of
-from ._protect import arguments_of, from_arguments
-from ._values import Pending, encode
-from .errors import LedgerError, NotPerformed, Stale, TaskClosed, Undone, Unmet
-
-__all__ = ["Pause", "approval_for", "as_step", "is_pause"]
+from .._adapter.approval import Approval
+from .._adapter.holder import Try
+from .._asyncio import AsyncAttempt, AsyncLedger
+from .._base import BaseAttempt, StepOptions
+from .._blocking import Attempt, Ledger
+from .._engine import Pulse, while_waiting
+from .._input import whole
+from .._model import Intent
+from .._one_call import OneCall, one_call_of
+from .._protect import arguments_of, from_arguments
+from ..errors import (
+    Conflict,
+    Denied,
+    Differs,
+    Invalid,
+    LedgerError,
+    NotPerformed,
+    Paused,
+    Stale,
+    TaskClosed,
+    Undone,
+    Unmet,
+)
+from . import _results
+from ._pause import Pause, question
 
 P = ParamSpec("P")
 R = TypeVar("R")
 
-_PAUSE, _QUESTION = "intentledger.Pause", "intentledger.Question"
-_PAYLOAD = "temporal.Payload"  # The one key of a stored result that only Temporal's converter could encode.
-_UNNAMED = (
-    "an approval of this step is out of date, and the activity does not say which one it brings. "
-    "Pass it approval_for(the Pause), and name that argument with as_step(approval=...)"
-)
+_NAME_IT = "Pass it approval_for(the Pause), and name that argument with as_step(approval=...)"
 _MAX_HEARTBEAT_GAP = 0.5  # A cancellation reaches a waiting thread only this often.
-
-
-class Pause(ApplicationError):
-    """Raise this from an activity, or from a tool's `before`, to wait for a person.
-
-    The step is released, and Temporal does not retry. The workflow waits for its signal, and then runs
-    the activity again with `approval_for` the failure. If what the step counts on or needs has changed by then,
-    the activity fails with the type "Stale", and is not retried: run it with no approval, so that it asks again.
-    """
-
-    def __init__(self, message: str, *details: Any) -> None:
-        super().__init__(message, *details, type=_PAUSE, non_retryable=True)
-
-
-def is_pause(error: BaseException) -> bool:
-    """Whether the ActivityError that a workflow caught is a Pause."""
-    return isinstance(error.__cause__, ApplicationError) and error.__cause__.type == _PAUSE
-
-
-def approval_for(error: BaseException) -> str:
-    """From the ActivityError of a Pause: what to give the activity once the person has said yes to that question."""
-    cause: BaseException | None = error
-    while cause is not None and not (isinstance(cause, ApplicationError) and cause.type == _QUESTION):
-        cause = cause.__cause__
-    if cause is None:
-        raise ValueError(f"{error!r} is not the Pause of an activity under as_step")
-    return str(cause.details[0])
 
 
 def as_step(
@@ -98,7 +74,8 @@ def as_step(
     ActivityEnvironment.
 
     If a protected call failed and was not made good, the try fails as Unmet.
-    A step that is Undone is not retried. The failure's one detail is the number that `reopen` takes.
+    Temporal does not retry Invalid, Denied, TaskClosed, a conflicting `step_input`, or Undone, whose one detail is the
+    number that `reopen` takes. The result is stored through the worker's payload codec, if it has one.
     """
 
     def decorate(function: Callable[P, R]) -> Callable[P, R]:
@@ -137,15 +114,12 @@ def as_step(
             attempt._state.calls.by_adapter = True
             stated = approval_of(arguments_of(signature, args, kwargs))
             if not isinstance(stated, str | None):
-                raise ApplicationError(
-                    f"approval must give what approval_for gave, or None, not {stated!r}",
-                    type="Invalid",
-                    non_retryable=True,
-                )
+                raise Invalid(f"approval must give what approval_for gave, or None, not {stated!r}")
             return Approval(attempt._state, _try().workflow, None if approval is None else stated or "")
 
         def run(*args: Any, **kwargs: Any) -> Any:
             def work(attempt: Attempt) -> Any:
+                begun.append(attempt)
                 given = approval_in(attempt, args, kwargs)
                 if not this.has_signed(attempt._state):
                     attempt._engine.run(attempt._job(this.sign))
@@ -153,16 +127,18 @@ def as_step(
                     with _checking(given, attempt), _ungrouping():
                         if given.id:
                             attempt._engine.run(attempt._job(given.take_up))
-                        return attempt.finish(_storable(call.make(attempt) if call else function(*args, **kwargs)))
+                        result = call.make(attempt) if call else function(*args, **kwargs)
+                        return attempt.finish(_results.storable(result))
                 except Pause as pause:
-                    raise pause from _question(attempt._engine.run(attempt._job(given.ask)), pause)
+                    raise pause from question(attempt._engine.run(attempt._job(given.ask)), pause)
 
-            with _retry_rules(), _heartbeats(None):
+            with _retry_rules() as begun, _heartbeats(None):
                 task, step, options, call = step_for(this := _try(), args, kwargs)
-                return _restored(cast(Ledger, ledger).run(task, step, work, **options))
+                return _results.restored(cast(Ledger, ledger).run(task, step, work, **options))
 
         async def arun(*args: Any, **kwargs: Any) -> Any:
             async def work(attempt: AsyncAttempt) -> Any:
+                begun.append(attempt)
                 given = approval_in(attempt, args, kwargs)
                 if not this.has_signed(attempt._state):
                     await attempt._engine.arun(attempt._job(this.sign))
@@ -171,15 +147,17 @@ def as_step(
                         if given.id:
                             await attempt._engine.arun(attempt._job(given.take_up))
                         result: Any = call.amake(attempt) if call else function(*args, **kwargs)
-                        return await attempt.finish(_storable(await result))
+                        return await attempt.finish(await _results.astorable(await result))
                 except Pause as pause:
-                    raise pause from _question(await attempt._engine.arun(attempt._job(given.ask)), pause)
+                    raise pause from question(await attempt._engine.arun(attempt._job(given.ask)), pause)
 
-            with _retry_rules(), _heartbeats(asyncio.get_running_loop()):
+            with _retry_rules() as begun, _heartbeats(asyncio.get_running_loop()):
                 task, step, options, call = step_for(this := _try(), args, kwargs)
-                return _restored(await cast(AsyncLedger, ledger).run(task, step, work, **options))
+                return await _results.arestored(await cast(AsyncLedger, ledger).run(task, step, work, **options))
 
-        return cast(Callable[P, R], functools.wraps(function)(arun if is_async else run))
+        wrapper = functools.wraps(function)(arun if is_async else run)
+        setattr(wrapper, _results.IS_STEP, True)
+        return cast(Callable[P, R], wrapper)
 
     return decorate
 
@@ -189,13 +167,6 @@ def _try() -> Try:
     info = activity.info()
     workflow = f"{info.namespace}/{info.workflow_id}" if info.workflow_id else f"{info.namespace}:{info.activity_id}"
     return Try(workflow, f"{info.workflow_run_id}/{info.activity_id}", info.attempt > 1)
-
-
-def _question(turn: str, pause: Pause) -> ApplicationError:
-    """The id travels as the cause of the Pause, whose message and details are the activity's own."""
-    question = ApplicationError(f"the ledger has stored this question as turn {turn}", turn, type=_QUESTION)
-    question.__cause__ = pause.__cause__
-    return question
 
 
 @contextmanager
@@ -215,9 +186,14 @@ def _ungrouping() -> Iterator[None]:
 
 @contextmanager
 def _checking(approval: Approval, attempt: BaseAttempt) -> Iterator[None]:
-    """A try whose approval is out of date says so, whatever the activity has made of that refusal."""
+    """A try whose approval is out of date or unnamed says so, whatever the activity has made of that refusal."""
     try:
         yield
+    except Paused as asked:
+        if approval.is_stated:
+            raise
+        why = "a guard has asked a question, and the activity has no way to bring its answer"
+        raise ApplicationError(f"{why}. {_NAME_IT}", type="ApprovalUnnamed", non_retryable=True) from asked
     except (Stale, Unmet) as error:
         stale = attempt._state.stale or error
         if not (approval.id and isinstance(stale, Stale)):
@@ -226,8 +202,9 @@ def _checking(approval: Approval, attempt: BaseAttempt) -> Iterator[None]:
             raise ApplicationError(
                 f"the approval is out of date: {stale}", stale.advice, type="Stale", non_retryable=True
             ) from stale
+        why = "an approval of this step is out of date, and the activity does not say which one it brings"
         raise ApplicationError(
-            f"{_UNNAMED}. {stale}", stale.advice, type="ApprovalUnnamed", non_retryable=True
+            f"{why}. {_NAME_IT}. {stale}", stale.advice, type="ApprovalUnnamed", non_retryable=True
         ) from stale
 
 
@@ -238,11 +215,17 @@ def _rank(info: activity.Info, round: int) -> int:
 
 
 @contextmanager
-def _retry_rules() -> Iterator[None]:
+def _retry_rules() -> Iterator[list[BaseAttempt]]:
+    """Ends the retries at what no retry can change. The block adds its attempt to the list, once that has begun."""
+    begun: list[BaseAttempt] = []
     try:
-        yield
-    except TaskClosed as e:
-        raise ApplicationError(str(e), type="TaskClosed", non_retryable=True) from e
+        yield begun
+    except Paused as asked:
+        raise Pause(asked.key) from question(asked.approval, asked)
+    except (TaskClosed, Invalid, Denied, Conflict, Differs) as e:
+        if begun and isinstance(e, Conflict | Differs):  # It is a call's, and a retry may choose otherwise.
+            raise
+        raise ApplicationError(str(e), type=type(e).__name__, non_retryable=True) from e
     except Undone as e:
         raise ApplicationError(str(e), e.finish, type="Undone", non_retryable=True) from e
     except NotPerformed as e:
@@ -282,31 +265,3 @@ def _heartbeats(loop: asyncio.AbstractEventLoop | None) -> Iterator[None]:
     finally:
         while_waiting.reset(mark)
         context.heartbeat = send
-
-
-def _storable(result: Any) -> Any:
-    """A result with classes of its own is stored as Temporal's converter writes it, which the workflow can read."""
-    if _is_plain(result):
-        return result
-    try:
-        (payload,) = activity.payload_converter().to_payloads([result])
-    except (TypeError, ValueError, RuntimeError):  # The try must not fail for this after its bookings are made.
-        return result
-    if payload.metadata.get("encoding") == b"json/plain" and len(payload.metadata) == 1:
-        with suppress(ValueError):  # It holds NaN or an infinity.
-            encode(as_json := json.loads(payload.data))
-            return as_json
-    return {_PAYLOAD: payload.SerializeToString()}
-
-
-def _is_plain(value: Any) -> bool:
-    if type(value) is dict:
-        return all(type(key) is str and _is_plain(part) for key, part in value.items())
-    if type(value) is list:
-        return all(map(_is_plain, value))
-    return value is None or type(value) in (str, int, bool, bytes, Pending)
-
-
-def _restored(stored: Any) -> Any:
-    is_payload = isinstance(stored, dict) and stored.keys() == {_PAYLOAD}
-    return RawValue(Payload.FromString(stored[_PAYLOAD])) if is_payload else stored
