@@ -28,8 +28,9 @@ type Attempt struct {
 
 	standIn *standIn // Set in observe-only mode, where it answers in the ledger's place.
 
-	outcomes outcomes
-	early    atomic.Pointer[earlyGrant]
+	outcomes  outcomes
+	questions questions
+	early     atomic.Pointer[earlyGrant]
 
 	over      atomic.Bool  // ended is set.
 	halted    atomic.Bool  // It is frozen or crashed.
@@ -56,14 +57,14 @@ type flight struct {
 	seen    string // The attempt's view when it was made. A refusal that its caller gets meanwhile does not renew it.
 	calling bool   // It holds a grant, so Release must wait for it. Under Attempt.mu.
 
-	cancelled atomic.Pointer[Claim]    // The effect that its claim has begun to cancel, to make room.
-	guarded   atomic.Pointer[[]Effect] // What it will claim, while its guard runs.
-	guard     v1.Guard
+	cancelled atomic.Pointer[Claim] // The effect that its claim has begun to cancel, to make room.
+	guard     atomic.Pointer[guard] // Set once its Before has started.
 }
 
 func newAttempt(ctx context.Context, c *Client, s Step, res *v1.BeginResponse) *Attempt {
 	a := &Attempt{client: c, step: s, ref: res.GetAttempt(), begun: res, seen: res.GetView()}
-	a.ctx, a.cancel = context.WithCancelCause(ctx)
+	a.ctx, a.cancel = s.attemptContext(ctx)
+	a.questions.takeUp(s.Approval, res.GetPaused())
 	a.outcomes.off = s.AllowUndone || c.observer != nil
 	a.outcomes.byModel.Store(s.ByModel)
 	a.journal.standing = slices.Clone(res.GetDecisions())
@@ -94,9 +95,6 @@ func (a *Attempt) told(err error) {
 func (a *Attempt) do(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 	if a.standIn != nil {
 		return a.standIn.answer(ctx, op)
-	}
-	if a.begun.Level < fullLevel && statesTerms(op) {
-		return nil, errOldCluster
 	}
 	res, err := a.client.do(ctx, op, a)
 	if e := refusalOf(err); e != nil && e.Reason == v1.Reason_REASON_FENCED {

@@ -75,6 +75,8 @@ func (w *worker) keepIfAmended(chore *v1.Chore) bool {
 	return true
 }
 
+var errNotConfirmed = errors.New("its check did not say whether it is final: return checks.ErrConfirmed or checks.ErrPending with the receipt, or set Finding.Confirmed or Finding.Pending")
+
 // find returns one finding for each chore. What the provider's function gets wrong is
 // Unknown, so that it can neither void a claim nor spoil the other findings.
 func (w *worker) find(d duty, chores []*v1.Chore, ages *choreAges) []*v1.Finding {
@@ -96,6 +98,10 @@ func (w *worker) find(d duty, chores []*v1.Chore, ages *choreAges) []*v1.Finding
 		}
 		if err != nil {
 			w.warn(d.name+" failed, and will be repeated", chore.Claim.GetToken(), err)
+		}
+		if f.Outcome == Exists && chore.Claim.Pending && !f.Pending && !f.Confirmed {
+			f.Pending = true
+			w.warn("a pending effect stays pending", chore.Claim.Token, errNotConfirmed)
 		}
 		findings[i] = f.about(chore.Claim.GetTask(), chore.Claim.GetToken())
 		findings[i].ChoreId, findings[i].StampedInFuture = chore.Id, inFuture[i]
@@ -144,6 +150,8 @@ func (d duty) vet(f Finding) error {
 		return fmt.Errorf("%v is no answer to a %s", f.Outcome, d.name)
 	case len(f.Receipt) > maxPayload:
 		return fmt.Errorf("the receipt is %d bytes, and the limit is %d", len(f.Receipt), maxPayload)
+	case f.Pending && f.Confirmed:
+		return errors.New("the finding is both Pending and Confirmed")
 	case f.Amount != nil && *f.Amount < 0:
 		return errors.New("the amount is negative")
 	}

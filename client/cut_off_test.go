@@ -31,7 +31,7 @@ func anOversizedReceiptWithNoTokenIsNotVoided(t *trip) {
 	bank.NeedsToken = true
 	must(t, t.client.SetProvider(t.ctx, bank))
 	done := t.perform(t.begin(t.step("pay")), client.Effect{
-		Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name,
+		Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name, Request: []byte("card"), Purpose: client.Charge, Currency: "usd",
 		Call: func(context.Context, *client.Grant) ([]byte, error) { return make([]byte, 1<<20+1), nil },
 	})
 	equal(t, "it is committed", done.CommitSeq > 0, true)

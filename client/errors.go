@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -44,7 +45,7 @@ var (
 	// that no effect stands for one of Step.Requires, so the step did not finish.
 	ErrUnmet = errors.New("the step's need is unmet")
 	// ErrUnfounded means that the step has ended an effect which others need, and cannot finish until
-	// each of those is cancelled, amended, or given new needs with KeepOn.
+	// each of those is cancelled, corrected, or given new needs with KeepOn.
 	ErrUnfounded = errors.New("an effect has lost what it was for")
 	// ErrDiffers means that the slot holds an effect other than the one asked for, and
 	// Effect.IfDiffers is Refuse.
@@ -78,6 +79,8 @@ var (
 	ErrSealed = errors.New("the grant is sealed: its claim was declined, so no call may be sent")
 	// ErrEnded means that the attempt has finished or was released.
 	ErrEnded = errors.New("the attempt has ended")
+	// ErrPaused means that a guard has asked a person, and the step was released. The error is a *Paused.
+	ErrPaused = errors.New("the step waits for an approval")
 	// ErrCrashed follows Attempt.Crash.
 	ErrCrashed = errors.New("the attempt was crashed")
 	// ErrClosed follows Client.Close.
@@ -139,7 +142,7 @@ var errorNames = []struct {
 	{ErrConflict, "conflict"}, {ErrDrift, "drift"}, {ErrOverBudget, "over_budget"}, {ErrKept, "kept"},
 	{ErrTaskClosed, "task_closed"}, {ErrUndone, "undone"}, {ErrUnmet, "unmet"}, {ErrUnfounded, "unfounded"},
 	{ErrDiffers, "differs"}, {ErrInvalid, "invalid"}, {ErrNotFound, "not_found"}, {ErrDenied, "denied"},
-	{ErrOverloaded, "overloaded"}, {ErrUnavailable, "unavailable"}, {ErrEnded, "ended"}, {ErrStale, "stale"},
+	{ErrOverloaded, "overloaded"}, {ErrUnavailable, "unavailable"}, {ErrPaused, "paused"}, {ErrEnded, "ended"}, {ErrStale, "stale"},
 	{ErrWithheld, "withheld"},
 }
 
@@ -154,6 +157,9 @@ func errorName(err error) string {
 
 func (e *Error) Error() string {
 	switch {
+	case e.parked && slices.ContainsFunc(e.Claims, (*Claim).GetTokenUnread):
+		return "parked: " + e.Message + ". Its call may have gone without its token, so a person must settle it: see intentledger claims. " +
+			"To avoid this, set Provider.NeedsToken if every call carries its token, or return Declined from a Call that sent nothing"
 	case e.parked:
 		return "parked: " + e.Message + ". If no check can decide it, a person must: see intentledger claims"
 	case e.Code == connect.CodeFailedPrecondition:

@@ -24,7 +24,7 @@ func aCaughtDeclineDoesNotFinishTheStep(t *trip) {
 	full.Call = soldOut
 	shrug := func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 		_, _ = a.Perform(ctx, full)
-		mail := client.Effect{Intent: &client.Intent{Kind: "mail"}, Provider: t.b.name, Call: t.b.book}
+		mail := client.Effect{Intent: &client.Intent{Kind: "mail"}, Provider: t.b.name, Request: []byte("one"), Call: t.b.book}
 		mail.Finish = func([]byte) []byte { return []byte("sorry") }
 		_, err := a.Perform(ctx, mail)
 		return []byte("sorry"), err
@@ -37,9 +37,14 @@ func aCaughtDeclineDoesNotFinishTheStep(t *trip) {
 	must(t, err)
 }
 
-func aModelThatNeverCallsDoesNotFinishItsStep(t *trip) {
+func aModelsStepStatesWhatItRequires(t *trip) {
 	step := t.step("hotel")
 	step.ByModel = true
+	_, err := t.client.Begin(t.ctx, step)
+	wantErr(t, err, client.ErrInvalid)
+	_, err = t.begin(t.step("hotel")).PerformTurn(t.ctx, client.TurnCall{Effect: new(t.a.stay(3, 6))})
+	wantErr(t, err, client.ErrInvalid)
+	step.Requires = []*client.Intent{{Kind: "lodging"}}
 	wantErr(t, t.begin(step).Finish(t.ctx, []byte("I have booked it")), client.ErrUnmet)
 	step.Requires = []*client.Intent{}
 	must(t, t.begin(step).Finish(t.ctx, []byte("There is nothing to book")))
@@ -128,19 +133,24 @@ func aResentCommitWhoseEffectHasFailedIsNotToldToTryAgain(t *trip) {
 	}
 }
 
-func callsWithNoRequestDoNotPassForEachOther(t *trip) {
-	a, suite := t.begin(t.step("hotel")), t.a.stay(3, 6)
-	suite.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) { return t.a.book(ctx, g) }
-	t.perform(a, t.a.stay(3, 6))
-	equal(t, "the same function is a repeat", t.perform(a, t.a.stay(3, 6)).Existed, true)
-	_, err := a.Perform(t.ctx, suite)
+func aCallWithNoRequestIsRefusedInItsFirstRun(t *trip) {
+	a, room, charge := t.begin(t.step("hotel")), t.a.stay(3, 6), t.payment(0)
+	t.perform(a, t.a.stay(1, 2))
+	room.Request, charge.Request, charge.Price = nil, nil, client.TotalOfNeeds
+	for _, e := range []client.Effect{room, charge} {
+		_, err := a.Perform(t.ctx, e)
+		wantErr(t, err, client.ErrInvalid)
+		_, err = t.client.Perform(t.ctx, t.step("alone"), e)
+		wantErr(t, err, client.ErrInvalid)
+	}
+	room.Call = nil
+	_, err := a.PerformAll(t.ctx, client.Batch{Effects: []client.Effect{room}, Call: func(context.Context, []*client.Item) error { return nil }})
 	wantErr(t, err, client.ErrInvalid)
-	equal(t, "a retry is a repeat", t.perform(t.begin(t.step("hotel")), suite).Existed, true)
-	_, err = t.begin(t.step("upgrade")).Perform(t.ctx, suite)
-	wantErr(t, err, client.ErrDiffers)
+	equal(t, "calls", t.a.called()+t.b.called(), 1)
+	wantErr(t, a.Finish(t.ctx, nil), client.ErrUnmet)
 }
 
-func aCallThatTimedOutWithoutItsTokenIsNotFreedByAMiss(t *trip) {
+func aCallThatFailedWithoutItsTokenIsNotFreedByAMiss(t *trip) {
 	var misses atomic.Int32
 	inn := client.Provider{Name: t.task + "/inn", LateCallBound: time.Millisecond, Check: func(context.Context, *client.Claim) (client.Finding, error) {
 		misses.Add(1)
@@ -149,13 +159,19 @@ func aCallThatTimedOutWithoutItsTokenIsNotFreedByAMiss(t *trip) {
 	must(t, t.client.SetProvider(t.ctx, inn))
 	serve(t, t.client, inn)
 	failing := func(err error) client.Effect {
-		return client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: inn.Name, Call: func(context.Context, *client.Grant) ([]byte, error) { return nil, err }}
+		e := t.a.stay(3, 6)
+		e.Provider, e.Call = inn.Name, func(context.Context, *client.Grant) ([]byte, error) { return nil, err }
+		return e
 	}
-	_, err := t.begin(t.step("hotel")).Perform(t.ctx, failing(errors.New("the guest has no name")))
-	wantErr(t, err, client.ErrNotPerformed)
+	promised := failing(context.DeadlineExceeded)
+	promised.SendsToken = true
+	for _, unsent := range []client.Effect{failing(client.Declined(errors.New("the guest has no name"))), promised} {
+		_, err := t.begin(t.step("hotel")).Perform(t.ctx, unsent)
+		wantErr(t, err, client.ErrNotPerformed)
+	}
 	step := t.step("hotel")
 	step.Patience = client.NoWait
-	_, err = t.begin(step).Perform(t.ctx, failing(fmt.Errorf("book: %w", context.DeadlineExceeded)))
+	_, err := t.begin(step).Perform(t.ctx, failing(errors.New(`the answer has no "id"`)))
 	wantErr(t, err, client.ErrUnresolved)
 	before := misses.Load()
 	eventually(t, "it is missed twice, or freed", func() bool { return misses.Load() >= before+2 || len(t.open()) == 0 })
@@ -183,6 +199,9 @@ func aLongChainHasAllOfItsReceipts(t *trip) {
 	a, token := t.begin(t.step("hotel")), ""
 	for n := range parts {
 		night := client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: hotel.Name, Request: fmt.Append(nil, n), Amount: int64(100 * (n + 1)), Amends: token}
+		if n == 0 {
+			night.Purpose, night.Currency = client.Book, "usd"
+		}
 		night.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 			equal(t, "receipts that the call sees", whole(g.Amended), n)
 			return voucher, nil

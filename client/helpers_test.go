@@ -159,7 +159,7 @@ func (h *hotel) provider() client.Provider {
 			defer h.mu.Unlock()
 			h.checks++
 			if _, acted := h.standing[c.Token]; acted {
-				return client.Finding{Outcome: client.Exists, Receipt: []byte("room " + c.Token)}, nil
+				return client.Finding{Outcome: client.Exists, Receipt: []byte("room " + c.Token), Confirmed: true}, nil
 			}
 			h.barred[c.Token] = true
 			return client.Finding{Outcome: client.Barred}, nil
@@ -179,7 +179,7 @@ func (h *hotel) provider() client.Provider {
 func (h *hotel) stay(from, to int64) client.Effect {
 	return client.Effect{
 		Intent:   &client.Intent{Kind: "lodging", Span: &client.Span{From: from, To: to}},
-		Provider: h.name, Amount: 100, Call: h.book,
+		Provider: h.name, Request: []byte("room"), Purpose: client.Book, Amount: 100, Currency: "usd", Call: h.book,
 	}
 }
 

@@ -161,7 +161,7 @@ func TestNoCallIsMadeOnALeaseThatMayHaveRunOut(t *testing.T) {
 			if verdict == "unknown" {
 				ctx = within(t, 4*lease)
 			}
-			_, err = a.Perform(ctx, client.Effect{Call: func(context.Context, *client.Grant) ([]byte, error) {
+			_, err = a.Perform(ctx, client.Effect{Request: []byte("room"), Call: func(context.Context, *client.Grant) ([]byte, error) {
 				called = true
 				equal(t, "the lease was confirmed before the call", reachable.Load(), true)
 				return nil, nil
@@ -194,8 +194,9 @@ func TestFinishingIsNotMistakenForBeingFenced(t *testing.T) {
 	step := client.Step{Task: "t", Name: "s", Lease: 600 * time.Millisecond}
 	result, err := c.Run(within(t, eventuallyWithin), step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 		_, err := a.Perform(ctx, client.Effect{
-			Call:   func(context.Context, *client.Grant) ([]byte, error) { return []byte("receipt"), nil },
-			Finish: func(receipt []byte) []byte { return receipt },
+			Request: []byte("room"),
+			Call:    func(context.Context, *client.Grant) ([]byte, error) { return []byte("receipt"), nil },
+			Finish:  func(receipt []byte) []byte { return receipt },
 		})
 		return nil, errors.Join(err, ctx.Err())
 	})
@@ -215,7 +216,7 @@ func TestAnAttemptThatCannotReportGivesUpItsLease(t *testing.T) {
 	a, err := c.Begin(t.Context(), client.Step{Task: "t", Name: "s"})
 	must(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
-	_, err = a.Perform(ctx, client.Effect{Call: func(context.Context, *client.Grant) ([]byte, error) {
+	_, err = a.Perform(ctx, client.Effect{Request: []byte("room"), Call: func(context.Context, *client.Grant) ([]byte, error) {
 		cancel()
 		return nil, nil
 	}})

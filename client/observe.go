@@ -143,9 +143,6 @@ func (o *observer) preview(ctx context.Context, call *v1.ClaimRequest) (*v1.Clai
 		return nil, err
 	}
 	res, err := o.ledger.Do(ctx, &v1.Op{Request: &v1.Op_GetStanding{GetStanding: &v1.GetStandingRequest{Task: call.Attempt.Task, Preview: call}}})
-	if err == nil && res.GetGetStanding().GetPreview() == nil {
-		err = invalidf("observe-only mode needs nodes of 0.8.0 or later: upgrade those first")
-	}
 	return res.GetGetStanding().GetPreview(), err
 }
 

@@ -109,7 +109,7 @@ func TestAnObservedCallWhoseReceiptIsTooLargeIsOnRecord(t *testing.T) {
 	a, err := observer.Begin(t.Context(), client.Step{Task: "trip", Name: "hotel"})
 	must(t, err)
 	call := func(context.Context, *client.Grant) ([]byte, error) { return make([]byte, 2<<20), nil }
-	done, err := a.Perform(t.Context(), client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Amount: 300, Call: call})
+	done, err := a.Perform(t.Context(), client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Request: []byte("one"), Amount: 300, Call: call})
 	must(t, err)
 	equal(t, "the caller's receipt", len(done.Receipt), 2<<20)
 	eventually(t, "its verdict", func() bool { return observer.Observed()["granted"] == 1 })
@@ -126,7 +126,7 @@ func TestAnObservedCallThatNeverReadsItsTokenIsLogged(t *testing.T) {
 	a, err := observer.Begin(t.Context(), client.Step{Task: "trip", Name: "hotel"})
 	must(t, err)
 	call := func(context.Context, *client.Grant) ([]byte, error) { return []byte("a room"), nil }
-	_, err = a.Perform(t.Context(), client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Call: call})
+	_, err = a.Perform(t.Context(), client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Request: []byte("one"), Call: call})
 	must(t, err)
 	eventually(t, "its verdict", func() bool { return observer.Observed()["granted"] == 1 })
 	equal(t, "the kinds of verdict", len(observer.Observed()), 1)

@@ -10,6 +10,8 @@ import (
 // Perform runs a step that is one call, and returns the step's result: the receipt, or what Effect.Finish
 // makes of it. It is Run with work that only performs the effect, but a first attempt waits for the
 // ledger only twice: it begins and claims in one write, and commits and finishes in another.
+//
+// If the step has finished with another effect than this one, the error is ErrDiffers, unless IfDiffers keeps that effect.
 func (c *Client) Perform(ctx context.Context, s Step, e Effect) ([]byte, error) {
 	if e.Finish == nil {
 		e.Finish = func(receipt []byte) []byte { return receipt }
@@ -35,14 +37,18 @@ type earlyGrant struct {
 	answer  *v1.ClaimResponse
 }
 
-// earlyClaim returns the claim that may go with a step's Begin, or nil. A guard or a price must come before its claim.
-func (c *core) earlyClaim(ctx context.Context, s *Step, e *Effect) *v1.ClaimRequest {
-	if e == nil || e.Before != nil || e.Price != nil || e.validate() != nil {
-		return nil
+// earlyClaim returns the claim that may go with a step's Begin, or nil. A price must come before its claim. So must a guard,
+// whose claim is therefore only compared with the effect of a step that has finished. e may be nil.
+func (c *core) earlyClaim(ctx context.Context, s *Step, e *Effect) (claim, compare *v1.ClaimRequest) {
+	if e == nil || e.Price != nil || e.validate() != nil {
+		return nil, nil
 	}
 	req := c.asking(s, e)
 	c.stamp(ctx, req, rand.Text(), 1)
-	return req
+	if e.Before != nil {
+		return nil, req
+	}
+	return req, nil
 }
 
 // takeEarlyGrant returns the answer to an order, if the Begin has brought it. Any other order gives the grant back.

@@ -10,7 +10,7 @@ import (
 
 func (tr *trip) charge() client.Effect {
 	e := tr.b.stay(3, 6)
-	e.Intent = &client.Intent{Kind: "payment"}
+	e.Intent, e.Purpose = &client.Intent{Kind: "payment"}, client.Charge
 	return e
 }
 
@@ -51,7 +51,7 @@ func aGuardsOwnCallDoesNotWaitForIt(t *trip) {
 func aHugeBatchIsInvalid(t *trip) {
 	batch := client.Batch{Effects: make([]client.Effect, 50_000), Call: func(context.Context, []*client.Item) error { return nil }}
 	for i := range batch.Effects {
-		batch.Effects[i] = client.Effect{Intent: &client.Intent{Kind: "k", Subject: strconv.Itoa(i)}, Provider: "p"}
+		batch.Effects[i] = client.Effect{Intent: &client.Intent{Kind: "k", Subject: strconv.Itoa(i)}, Provider: "p", Request: []byte("one")}
 	}
 	_, err := t.begin(t.step("payroll")).PerformAll(t.ctx, batch)
 	wantErr(t, err, client.ErrInvalid)

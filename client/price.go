@@ -34,7 +34,7 @@ func (b Basis) Total() (total int64, err error) {
 	return total, nil
 }
 
-// TotalOfNeeds is an Effect.Price for a call that has no request, and pays for just what it needs.
+// TotalOfNeeds is an Effect.Price for a call that pays for just what it needs. It leaves Effect.Request as it is.
 func TotalOfNeeds(b Basis) (request []byte, amount int64, err error) {
 	total, err := b.Total()
 	return nil, total - min(b.Refunded, total), err
@@ -62,6 +62,12 @@ func (a *Attempt) price(f *flight, e *Effect) error {
 	if e.Purpose == 0 || e.Net {
 		basis.Refunded = res.GetClaim().Refunded
 	}
-	e.Request, e.Amount, err = e.Price(basis)
+	request, amount, err := e.Price(basis)
+	if e.Amount = amount; len(request) > 0 {
+		e.Request = request
+	}
+	if err == nil && !e.saysWhatItDoes() {
+		return errNoRequest
+	}
 	return err
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -35,23 +36,28 @@ type Finding struct {
 	Outcome v1.Outcome
 	Receipt []byte // With Exists: what the call would have returned.
 	Amount  *int64 // Optional. With Exists: the actual amount. With Cancelled: the fee retained.
-	Pending bool   // With Exists: the provider has only accepted the call. Without, a pending effect becomes final.
-	// ReceiptOnly, with Exists, says that the check found a record, and does not know whether it is final. The
-	// very receipt that was called pending then confirms nothing.
-	ReceiptOnly bool
+	Pending bool   // With Exists: the provider has only accepted the call.
+	// Confirmed, with Exists, says that the effect is final. No other answer of a check makes a pending effect final.
+	Confirmed bool
 }
 
 func (f Finding) about(task, token string) *v1.Finding {
-	return &v1.Finding{Task: task, Token: token, Outcome: f.Outcome, Receipt: f.Receipt, Amount: f.Amount, Pending: f.Pending, ReceiptOnly: f.ReceiptOnly}
+	return &v1.Finding{Task: task, Token: token, Outcome: f.Outcome, Receipt: f.Receipt, Amount: f.Amount, Pending: f.Pending}
+}
+
+// CancelKey is the idempotency key for a cancel function to send. It is the same for all repeats of one cancellation,
+// and new once that has failed, so that the provider does not give a second try the first one's answer.
+func CancelKey(c *Claim) string {
+	return fmt.Sprintf("%s-cancel-%d", c.GetToken(), c.GetPart().GetFailedCancels())
 }
 
 // Provider describes an outside system that effects are made at. SetProvider gives its
 // settings to the cluster, and Serve runs its functions.
 type Provider struct {
 	Name string
-	// NeedsToken says that the provider is idempotent or fencing: no call goes without its token.
-	// A Call that fails with its token unread is then declined, and no check makes the call that
-	// it refused. It is implied if Check is checks.Idempotent's or checks.Fencing's; set it if you
+	// NeedsToken says that no call goes to the provider without its token. A Call that fails with its token
+	// unread is then declined, and no check makes the call that it refused. Otherwise no search can
+	// free that claim, and it may need a person. It is implied if Check is checks.Idempotent's or checks.Fencing's; set it if you
 	// wrap those or write your own. SetProvider tells the cluster, and so every other process.
 	NeedsToken bool
 	// Fencing says that the check finds a token's effect or bars the token, and never sends the call. It implies
@@ -86,7 +92,7 @@ type Provider struct {
 	// Check finds out whether the call under the claim's token acted. With neither Check
 	// nor CheckBatch, a claim in doubt waits for Client.Settle.
 	Check func(context.Context, *Claim) (Finding, error)
-	// Cancel undoes the claim's effect. It must be safe to repeat. While no worker of the provider
+	// Cancel undoes the claim's effect. It must be safe to repeat: see CancelKey. While no worker of the provider
 	// has this or CancelBatch, a cancellation is ErrKept at once.
 	Cancel func(context.Context, *Claim) (Finding, error)
 	// NothingToUndo says that its effects, such as mails, need no cancel function. Without either, a close that

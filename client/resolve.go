@@ -40,14 +40,21 @@ func notStanding(c *Claim) error {
 // slot is free: the claim is then COMPENSATED, or VOID if it never happened. If the
 // provider will not undo it, the error is ErrKept and the effect stands.
 func (a *Attempt) Cancel(ctx context.Context, token string) (*Claim, error) {
-	return a.cancelEffect(ctx, token, nil)
+	return a.cancelEffect(ctx, &v1.ResolveRequest{Token: token})
 }
 
-func (a *Attempt) cancelEffect(ctx context.Context, token string, turn *v1.TurnRef) (gone *Claim, err error) {
+// Rollback is Cancel for a step that undoes its own effect because it gives up. A retry that asks for the effect again
+// gets a new one. After a Cancel, a retry is answered as the first attempt was.
+func (a *Attempt) Rollback(ctx context.Context, token string) (*Claim, error) {
+	return a.cancelEffect(ctx, &v1.ResolveRequest{Token: token, Rollback: true})
+}
+
+func (a *Attempt) cancelEffect(ctx context.Context, req *v1.ResolveRequest) (gone *Claim, err error) {
 	ctx, span := startSpan(ctx, "cancel", &a.step)
-	defer func() { span.end(err); a.outcomes.cancelled(token, err) }()
-	span.set("token", token)
-	return a.resolveNow(ctx, &v1.ResolveRequest{Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL, StandsAlone: a.step.StandsAlone, Turn: turn})
+	defer func() { span.end(err); a.outcomes.cancelled(req.Token, err) }()
+	span.set("token", req.Token)
+	req.Resolution, req.StandsAlone = v1.Resolution_RESOLUTION_CANCEL, a.step.StandsAlone
+	return a.resolveNow(ctx, req)
 }
 
 func (a *Attempt) resolveNow(ctx context.Context, req *v1.ResolveRequest) (*Claim, error) {
@@ -76,10 +83,14 @@ func (a *Attempt) resolve(ctx context.Context, w *wait, what *v1.ResolveRequest)
 		return nil, err
 	}
 	defer unlock()
-	for seq := a.nextSeq(); ; {
+	var waits waitSpans
+	for seq, look := a.nextSeq(), isTraced(ctx); ; look = false { // A trace must name the claim.
 		req := what.CloneVT()
-		req.Attempt, req.Seq, req.WaitMs = a.ref, seq, w.next()
+		if req.Attempt, req.Seq = a.ref, seq; !look {
+			req.WaitMs = w.next()
+		}
 		res, err := a.do(ctx, &v1.Op{Request: &v1.Op_Resolve{Resolve: req}})
+		waits.end()
 		if err == nil {
 			a.saw(res.GetResolve().GetClaim(), !what.Provisional)
 			return res.GetResolve().GetClaim(), nil
@@ -91,9 +102,10 @@ func (a *Attempt) resolve(ctx context.Context, w *wait, what *v1.ResolveRequest)
 		} else if e == nil || e.Reason != v1.Reason_REASON_UNRESOLVED {
 			return nil, err
 		}
-		if !w.outlasts(ctx, a, e) {
+		if !look && !w.outlasts(ctx, a, e) {
 			return nil, w.verdict(a, e)
 		}
+		waits.follow(ctx, &a.step, e.Claims)
 	}
 }
 

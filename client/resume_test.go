@@ -39,7 +39,7 @@ func TestAPauseDoesNotMakeAMissedCancelGood(t *testing.T) {
 	t.Parallel()
 	tr := newTrip(t, client.Options{Addrs: clustertest.Start(t, 1).Addrs()})
 	step := tr.step("book")
-	step.ByModel = true
+	step.ByModel, step.Requires = true, []*client.Intent{}
 	a := tr.begin(step)
 	room := tr.perform(a, tr.a.stay(1, 4))
 	_, err := a.Cancel(tr.ctx, "AAAAAAAAAAAAAAAAAAAA")

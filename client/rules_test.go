@@ -29,6 +29,13 @@ func (tr *trip) dearerRoom() client.Effect {
 	return e
 }
 
+// beginForModel starts a step that may make turns.
+func (tr *trip) beginForModel(name string) *client.Attempt {
+	step := tr.step(name)
+	step.Requires = []*client.Intent{}
+	return tr.begin(step)
+}
+
 func (tr *trip) turn(a *client.Attempt, calls ...client.TurnCall) []client.BatchResult {
 	tr.Helper()
 	results, err := a.PerformTurn(tr.ctx, calls...)
@@ -39,7 +46,7 @@ func (tr *trip) turn(a *client.Attempt, calls ...client.TurnCall) []client.Batch
 func aTurnStopsAtItsFirstFailure(tr *trip) {
 	room, car := tr.a.stay(1, 4), tr.b.stay(1, 4)
 	room.Call, car.Intent.Kind = soldOut, "car"
-	a := tr.begin(tr.step("book"))
+	a := tr.beginForModel("book")
 	results := tr.turn(a, client.TurnCall{Effect: &room}, client.TurnCall{Effect: &car})
 	wantErr(tr, results[0].Err, client.ErrNotPerformed)
 	wantErr(tr, results[1].Err, client.ErrWithheld)
@@ -60,7 +67,7 @@ func aTurnSendsNothingUnlessAllOfItPasses(tr *trip) {
 	denied, dear := tr.b.stay(5, 8), tr.b.stay(5, 8)
 	denied.Before = func(context.Context) error { return errNo }
 	dear.Budget = "trip"
-	a := tr.begin(tr.step("move"))
+	a := tr.beginForModel("move")
 	for e, want := range map[*client.Effect]error{&denied: errNo, &dear: client.ErrOverBudget} {
 		results := tr.turn(a, client.TurnCall{Cancel: old.Token}, client.TurnCall{Effect: e})
 		wantErr(tr, results[0].Err, client.ErrWithheld)
@@ -75,7 +82,7 @@ func aTurnPaysAfterItHasBooked(tr *trip) {
 		equal(tr, "the amount that the call sees", g.Amount, 100)
 		return tr.b.book(ctx, g)
 	}
-	a := tr.begin(tr.step("book"))
+	a := tr.beginForModel("book")
 	for _, result := range tr.turn(a, client.TurnCall{Effect: &pay}, client.TurnCall{Effect: &room}) {
 		must(tr, result.Err)
 	}
@@ -88,7 +95,7 @@ func aModelsFailedChangeIsNotMadeGoodByTheOldEffect(tr *trip) {
 	room.Request = []byte("single")
 	old := tr.alone("book", room)
 	step, swap := tr.step("change"), tr.dearerRoom()
-	step.ByModel, swap.Call = true, soldOut
+	step.ByModel, step.Requires, swap.Call = true, []*client.Intent{}, soldOut
 	a := tr.begin(step)
 	_, err := a.Perform(tr.ctx, swap)
 	wantErr(tr, err, client.ErrNotPerformed)
@@ -100,7 +107,7 @@ func aModelsFailedChangeIsNotMadeGoodByTheOldEffect(tr *trip) {
 
 func aModelMakesGoodItsBadArguments(tr *trip) {
 	step := tr.step("book")
-	step.ByModel = true
+	step.ByModel, step.Requires = true, []*client.Intent{}
 	a := tr.begin(step)
 	_, err := a.Perform(tr.ctx, tr.a.stay(4, 1))
 	wantErr(tr, err, client.ErrInvalid)
@@ -152,8 +159,8 @@ func aNewChargeLeavesARefundWithTheCustomer(tr *trip) {
 	pay := tr.pricedPayment()
 	pay.Provider = tr.opaque.name
 	tr.alone("book", tr.a.stay(1, 4))
-	refund := client.Effect{Intent: pay.Intent, Provider: pay.Provider, Request: []byte("refund"), Amount: 80, Call: pay.Call}
-	refund.Amends = tr.alone("pay", pay).Token
+	refund := client.Effect{Intent: pay.Intent, Provider: pay.Provider, Purpose: client.Refund, Key: "noise", Amount: 20, Call: pay.Call}
+	refund.Of = tr.alone("pay", pay).Token
 	tr.alone("refund", refund)
 
 	a := tr.begin(tr.step("change"))

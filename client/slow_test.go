@@ -72,7 +72,7 @@ func TestAReadWhoseAnswerIsLostIsMadeGoodByTheCheck(t *testing.T) {
 	}.Check}
 	must(t, tr.client.SetProvider(tr.ctx, bank))
 	serve(t, tr.client, bank)
-	charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name}
+	charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name, Request: []byte("card"), Purpose: client.Charge, Currency: "usd"}
 	charge.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 		granted := tr.open()[0]
 		attempt := &v1.Attempt{Task: granted.Task, Step: granted.Step, Epoch: granted.Epoch}

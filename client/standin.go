@@ -33,7 +33,8 @@ type standIn struct {
 
 // beginObserved starts an attempt that has no lease to lose.
 func (c *Client) beginObserved(ctx context.Context, s Step) *Attempt {
-	a := newAttempt(ctx, c, s, &v1.BeginResponse{Attempt: &v1.Attempt{Task: s.Task, Step: s.Name, Epoch: 1}})
+	asked := &v1.PausedTurn{Id: s.Approval, Memo: []byte(s.Approval)}
+	a := newAttempt(ctx, c, s, &v1.BeginResponse{Attempt: &v1.Attempt{Task: s.Task, Step: s.Name, Epoch: 1}, Paused: []*v1.PausedTurn{asked}})
 	a.lease.confirm(math.MaxInt64)
 	a.standIn = &standIn{observer: c.observer, calls: map[string]*v1.ImportRequest{}, decisions: map[string]*v1.Decision{}}
 	return a
@@ -73,6 +74,8 @@ func (s *standIn) answer(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 			return nil, errObservedChange
 		}
 		return nil, errorf(connect.CodeNotFound, "a step inherits nothing in observe-only mode, so it cannot keep %q", r.Resolve.Token)
+	case *v1.Op_PauseTurn: // Nothing stores the question, so its memo is its approval.
+		return &v1.Result{Response: &v1.Result_PauseTurn{PauseTurn: &v1.PauseTurnResponse{Turn: cmp.Or(string(r.PauseTurn.Memo), "{}")}}}, nil
 	case *v1.Op_Decide:
 		return &v1.Result{Response: &v1.Result_Decide{Decide: &v1.DecideResponse{Decision: s.decide(r.Decide.Decision)}}}, nil
 	}

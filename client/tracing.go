@@ -15,15 +15,41 @@ type traceSpan struct{ span trace.Span }
 // startSpan starts a child of the caller's span, with the same tracer provider. So an application
 // configures nothing, and one that does not trace pays for one look in the context.
 func startSpan(ctx context.Context, name string, step *Step) (context.Context, traceSpan) {
-	parent := trace.SpanFromContext(ctx)
-	if !parent.IsRecording() {
+	if !isTraced(ctx) {
 		return ctx, traceSpan{}
 	}
-	ctx, span := parent.TracerProvider().Tracer("intentledger").Start(ctx, "intentledger."+name)
+	ctx, span := trace.SpanFromContext(ctx).TracerProvider().Tracer("intentledger").Start(ctx, "intentledger."+name)
 	s := traceSpan{span}
 	s.set("task", step.Task)
 	s.set("step", step.Name)
 	return ctx, s
+}
+
+func isTraced(ctx context.Context) bool { return trace.SpanFromContext(ctx).IsRecording() }
+
+// waitSpans cover one request that the ledger holds back, with a span for each claim that it waits for. Without them, the
+// wait for one provider's check would look like a slow call at another.
+type waitSpans []traceSpan
+
+func (w *waitSpans) follow(ctx context.Context, step *Step, inTheWay []*Claim) {
+	if !isTraced(ctx) {
+		return
+	}
+	for _, c := range inTheWay {
+		_, span := startSpan(ctx, "wait", step)
+		span.set("token", c.Token)
+		span.set("kind", c.Intent.GetKind())
+		span.set("provider", c.Provider)
+		span.set("claim_step", c.Step)
+		*w = append(*w, span)
+	}
+}
+
+func (w *waitSpans) end() {
+	for _, span := range *w {
+		span.end(nil)
+	}
+	*w = nil
 }
 
 func (s traceSpan) set(name, value string) {

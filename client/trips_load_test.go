@@ -37,7 +37,7 @@ func (b *books) sell(token string, g *client.Grant, s sale) error {
 	}
 	if len(g.Amended) > 0 {
 		b.byCall[token] = b.byCall[g.Amended[0].Token]
-		b.byCall[token].amount = s.amount
+		b.byCall[token].amount -= s.amount
 		return nil
 	}
 	b.byCall[token] = &s
@@ -82,7 +82,7 @@ func (b *books) effect(a *client.Attempt, s sale) client.Effect {
 		}
 		return nil, err
 	}
-	return client.Effect{Intent: &client.Intent{Kind: s.kind}, Provider: "books", Amount: s.amount, Call: call}
+	return client.Effect{Intent: &client.Intent{Kind: s.kind}, Provider: "books", Request: []byte(s.kind), Amount: s.amount, Currency: "usd", Call: call}
 }
 
 // travel books and pays 300, swaps for a room of 450 and pays that instead, and has 50 refunded.
@@ -91,7 +91,7 @@ func (b *books) travel(ctx context.Context, c *client.Client, trip string) error
 	bookAndPay := func(price int64) func(context.Context, *client.Attempt) ([]byte, error) {
 		return func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 			stay, payment := b.effect(a, sale{trip: trip, kind: "lodging", amount: price}), b.effect(a, sale{trip: trip, kind: "payment", amount: price})
-			stay.IfDiffers = client.Swap
+			stay.Purpose, stay.IfDiffers, payment.Purpose = client.Book, client.Swap, client.Charge
 			room, err := a.Perform(ctx, stay)
 			if err != nil {
 				return nil, err
@@ -102,8 +102,8 @@ func (b *books) travel(ctx context.Context, c *client.Client, trip string) error
 		}
 	}
 	refund := func(ctx context.Context, a *client.Attempt) ([]byte, error) {
-		less := b.effect(a, sale{trip: trip, kind: "payment", amount: 400})
-		less.Amends = charge
+		less := b.effect(a, sale{trip: trip, kind: "payment", amount: 50})
+		less.Purpose, less.Key, less.Of = client.Refund, "goodwill", charge
 		_, err := a.Perform(ctx, less)
 		return nil, err
 	}

@@ -15,7 +15,7 @@ import (
 // payment is a charge at the provider b for all lodging.
 func (tr *trip) payment(amount int64) client.Effect {
 	return client.Effect{
-		Intent: &client.Intent{Kind: "payment"}, Provider: tr.b.name, Amount: amount, Call: tr.b.book,
+		Intent: &client.Intent{Kind: "payment"}, Provider: tr.b.name, Request: []byte("card"), Purpose: client.Charge, Amount: amount, Currency: "usd", Call: tr.b.book,
 		Needs: []*client.Need{client.NeedIntent(&client.Intent{Kind: "lodging"})},
 	}
 }
@@ -230,7 +230,7 @@ func anAmendmentIsMadeOnceAndCancelledWhole(tr *trip) {
 	serve(tr, tr.client, p)
 	room := tr.perform(tr.begin(tr.step("hotel")), tr.opaque.stay(1, 4))
 	longer, seen := tr.opaque.stay(1, 5), ""
-	longer.Amends, longer.Amount = room.Token, 130
+	longer.Amends, longer.Purpose, longer.Amount = room.Token, 0, 130
 	longer.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
 		seen = string(g.Amended[0].Receipt)
 		return tr.opaque.book(ctx, g)

@@ -19,10 +19,13 @@ type TurnCall struct {
 // PerformTurn makes the calls that a model has asked for at once. Nothing is sent until every Before has
 // passed, and the ledger has judged the whole turn. The calls then go one at a time, in the model's order
 // except that an effect follows what it needs. Once one has failed or is handed something else, the ledger
-// refuses the others with ErrWithheld. From then on the step counts as ByModel.
+// refuses the others with ErrWithheld. From then on the step counts as ByModel, so it must state its Requires.
 //
 // An Effect of a turn cannot have both a Price and a Before, since its price may not be known in time.
 func (a *Attempt) PerformTurn(ctx context.Context, calls ...TurnCall) ([]BatchResult, error) {
+	if a.step.Requires == nil {
+		return nil, errNoRequires
+	}
 	a.outcomes.byModel.Store(true)
 	results := make([]BatchResult, len(calls))
 	turn, err := a.openTurn(ctx, calls, results)
@@ -81,8 +84,11 @@ func (a *Attempt) openTurn(ctx context.Context, calls []TurnCall, results []Batc
 		if call.Effect == nil {
 			continue
 		}
-		if results[i].Err = f.approve(call.Effect.Before, call.Effect); results[i].Err != nil {
+		if results[i].Err = a.approve(f, call.Effect.Before, call.Effect); results[i].Err != nil {
 			req.Calls[i].End = v1.TurnCallEnd_TURN_CALL_END_FAILED
+			if paused := a.questions.paused.Load(); paused != nil {
+				return nil, paused
+			}
 			if a.standIn == nil { // The others will be withheld, so nobody need approve them.
 				break
 			}
@@ -99,7 +105,7 @@ func (a *Attempt) openTurn(ctx context.Context, calls []TurnCall, results []Batc
 func (a *Attempt) performTurnCall(ctx context.Context, call TurnCall, ref *v1.TurnRef) (result BatchResult) {
 	switch {
 	case call.Cancel != "":
-		result.Claim, result.Err = a.cancelEffect(ctx, call.Cancel, ref)
+		result.Claim, result.Err = a.cancelEffect(ctx, &v1.ResolveRequest{Token: call.Cancel, Turn: ref})
 	case call.Keep != "":
 		result.Claim, result.Err = a.keep(ctx, &v1.ResolveRequest{Token: call.Keep, Turn: ref})
 	default:

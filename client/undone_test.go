@@ -37,7 +37,7 @@ func aCheckThatGoesByTheStampIsNotMisled(t *trip) {
 	must(t, t.client.SetProvider(t.ctx, bank))
 	serve(t, connectTo(t, client.Options{Addrs: t.addrs, WallClock: behind}), bank)
 	t.perform(t.begin(t.step("pay")), client.Effect{
-		Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name,
+		Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name, Request: []byte("card"), Purpose: client.Charge, Currency: "usd",
 		Call: func(context.Context, *client.Grant) ([]byte, error) { return nil, errTimeout },
 	})
 }

@@ -100,7 +100,7 @@ func aChargeWaitsForTheHotelBesideIt(t *trip) {
 	hotel.Go(func() { _, hotelErr = a.Perform(t.ctx, t.b.stay(3, 6)) })
 	<-hotelAnswered
 	charge := t.b.stay(3, 6)
-	charge.Intent = &client.Intent{Kind: "payment"}
+	charge.Intent, charge.Purpose = &client.Intent{Kind: "payment"}, client.Charge
 	charge.Before = func(context.Context) error { close(asked); return nil }
 	_, err = a.Perform(t.ctx, charge)
 	hotel.Wait()
@@ -129,7 +129,7 @@ func aReadThatRacesWithTheSealIsOneOrTheOther(t *trip) {
 			step := client.Step{Task: fmt.Sprint(t.task, "/", i), Name: "pay"}
 			ctx, giveUp := context.WithCancel(t.ctx)
 			defer giveUp()
-			charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name}
+			charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name, Request: []byte("card"), Purpose: client.Charge, Currency: "usd"}
 			charge.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 				if i%5 == 0 { // The read takes a write, so it would never come first by itself.
 					defer giveUp()
@@ -218,7 +218,7 @@ func aReadThatRacesWithAFenceIsOneOrTheOther(t *trip) {
 		all.Go(func() {
 			step := client.Step{Task: fmt.Sprint(t.task, "/", i), Name: "pay", Takeover: true}
 			retried, sent := make(chan []*client.Claim, 1), false
-			charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name}
+			charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name, Request: []byte("card"), Purpose: client.Charge, Currency: "usd"}
 			charge.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 				time.Sleep(time.Duration(i) * time.Millisecond)
 				go func() {
@@ -297,7 +297,7 @@ func endBeforeTheRead(t *testing.T, addrs []string, toolStarts bool, end string)
 	if !toolStarts {
 		hold()
 	}
-	charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name}
+	charge := client.Effect{Intent: &client.Intent{Kind: "payment"}, Provider: bank.Name, Request: []byte("card"), Purpose: client.Charge, Currency: "usd"}
 	charge.Call = func(ctx context.Context, _ *client.Grant) ([]byte, error) {
 		if toolStarts {
 			hold()

@@ -83,7 +83,7 @@ func fill(ctx context.Context) (filled int64) {
 
 func book(ctx context.Context, ledger *client.Client, i int64) error {
 	_, err := ledger.Perform(ctx, client.Step{Task: task(i), Name: "hotel", Lease: time.Minute}, client.Effect{
-		Intent: &client.Intent{Kind: "lodging", Subject: traveller(i)}, Provider: "hotels", Amount: 100,
+		Intent: &client.Intent{Kind: "lodging", Subject: traveller(i)}, Provider: "hotels", Request: []byte("room"), Amount: 100,
 		Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
 			_, err := g.ReadToken()
 			return fmt.Appendf(nil, `{"confirmation": %q}`, reference(i)), err

@@ -28,6 +28,9 @@ func amendments(receiptBytes int) func(context.Context, *rig, int) (work, error)
 			var follows *v1.Follows
 			for turn := range ledger.MaxAmendments + 1 {
 				req := &v1.ClaimRequest{Intent: slot(name("guest", i)), Amount: int64(1 + turn), Follows: follows}
+				if follows == nil {
+					req.Terms = &v1.Terms{Purpose: v1.Purpose_PURPOSE_BOOK, Currency: "usd"}
+				}
 				token, err := bookStep(ctx, r, i, name(name("change", i), turn), req, receipt)
 				if err != nil {
 					return err

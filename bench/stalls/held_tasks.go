@@ -41,6 +41,7 @@ func bookAndPay(ctx context.Context, ledger *client.Client, i int) error {
 	}
 	payment := held{attempt: booking.attempt}
 	claim := &v1.ClaimRequest{Intent: &v1.Intent{Kind: "payment", Subject: step}, Needs: []*v1.Need{{Token: booking.token}}}
+	claim.Terms = &v1.Terms{Purpose: v1.Purpose_PURPOSE_CHARGE, Currency: "usd"}
 	if payment.token, err = payment.claim(ctx, claim); err != nil {
 		return err
 	}

@@ -72,7 +72,7 @@ func book(ctx context.Context, ledger *client.Client, step client.Step) error {
 func bookWith(ctx context.Context, ledger *client.Client, step client.Step, call func(context.Context, *client.Grant) ([]byte, error)) error {
 	_, err := ledger.Run(ctx, step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 		stay, err := a.Perform(ctx, client.Effect{
-			Intent: slot(step.Name), Provider: provider, IfDiffers: client.Keep, Call: call,
+			Intent: slot(step.Name), Provider: provider, Request: []byte("room"), IfDiffers: client.Keep, Call: call,
 			Finish: func(receipt []byte) []byte { return receipt },
 		})
 		return stay.GetReceipt(), err

@@ -29,8 +29,8 @@ var (
 	// ErrPending, from a [Search] or [Idempotent.Repeat] and along with the receipt, says that the
 	// provider has accepted the call, and its result is still to come.
 	ErrPending = errors.New("the effect is pending")
-	// ErrConfirmed, from the same and along with the receipt, says that the effect is final. It is needed
-	// only if the receipt does not change when a pending effect is confirmed.
+	// ErrConfirmed, from the same and along with the receipt, says that the effect is final. A pending
+	// effect stays pending until then, whatever its receipt.
 	ErrConfirmed = errors.New("the effect is final")
 	// ErrEnded, from the same, says that the provider took the call, and the effect has since failed,
 	// lapsed or been cancelled, for good.
@@ -75,7 +75,7 @@ func Opaque(context.Context, *client.Claim) (client.Finding, error) {
 }
 
 // Cancel wraps a function that undoes a claim's effect, and returns the fee that the
-// provider retains. It must be safe to repeat, and succeed if the effect is undone already.
+// provider retains. It must be safe to repeat, as it is under client.CancelKey, and succeed if the effect is undone already.
 func Cancel(undo func(context.Context, *client.Claim) (fee int64, err error)) Func {
 	return func(ctx context.Context, c *client.Claim) (client.Finding, error) {
 		switch fee, err := undo(ctx, c); {
@@ -111,7 +111,7 @@ func taken(receipt []byte, err error) client.Finding {
 	if errors.Is(err, ErrEnded) {
 		return client.Finding{Outcome: client.Ended}
 	}
-	return client.Finding{Outcome: client.Exists, Receipt: receipt, Pending: errors.Is(err, ErrPending), ReceiptOnly: err == nil}
+	return client.Finding{Outcome: client.Exists, Receipt: receipt, Pending: errors.Is(err, ErrPending), Confirmed: errors.Is(err, ErrConfirmed)}
 }
 
 func failed(err error) (client.Finding, error) {

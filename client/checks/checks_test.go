@@ -114,10 +114,10 @@ func TestReadyChecksGiveTheKind(t *testing.T) {
 	}
 }
 
-func TestOnlyASearchThatSaysSoConfirmsTheSameReceipt(t *testing.T) {
-	for answer, receiptOnly := range map[error]bool{nil: true, checks.ErrConfirmed: false} {
+func TestOnlyASearchThatSaysSoConfirms(t *testing.T) {
+	for answer, confirmed := range map[error]bool{nil: false, checks.ErrConfirmed: true} {
 		f, err := checks.Lookup(searching(true, answer))(t.Context(), &client.Claim{Pending: true})
-		if err != nil || f.Outcome != client.Exists || f.Pending || f.ReceiptOnly != receiptOnly {
+		if err != nil || f.Outcome != client.Exists || f.Pending || f.Confirmed != confirmed {
 			t.Errorf("%v: got %+v, %v", answer, f, err)
 		}
 	}

@@ -74,7 +74,7 @@ func TestAToolThatNeverReadsItsTokenBooksTwice(t *testing.T) {
 		local.Serve(client.Provider{Name: "hotels", Check: checks.Fencing(search)})
 		err := ledgertest.Retry(local, fault, func(ctx context.Context, c *client.Client, _ string) error {
 			return book(ctx, c, "trip", client.Effect{
-				Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels",
+				Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Request: []byte("room"),
 				Call: func(context.Context, *client.Grant) ([]byte, error) { calls.Add(1); return []byte("a room"), nil },
 			})
 		}, "", "")
@@ -285,7 +285,7 @@ func TestACrashedRunDoesNoMoreChecks(t *testing.T) {
 		}
 		go func() { _ = c.Serve(ctx, hotels) }()
 		call := func(context.Context, *client.Grant) ([]byte, error) { return []byte(hotel), nil }
-		return book(ctx, c, "trip-9", client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Call: call})
+		return book(ctx, c, "trip-9", client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Request: []byte("one"), Call: call})
 	}, "Harbour", "Station")
 	if _, checked := checkedBy.Load("Harbour"); err != nil || checked {
 		t.Errorf("the retry's error is %v, and the crashed run did its check: %v", err, checked)

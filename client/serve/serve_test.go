@@ -42,7 +42,7 @@ func TestACallInDoubtIsCheckedWithNoWorkerUp(t *testing.T) {
 	for err = client.ErrNotFound; errors.Is(err, client.ErrNotFound); time.Sleep(10 * time.Millisecond) { // Until it has set the provider.
 		receipt, err = ledger.Run(ctx, client.Step{Task: "trip", Name: "hotel"}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 			lost := func(context.Context, *client.Grant) ([]byte, error) { return nil, errors.New("no answer") }
-			stay, err := a.Perform(ctx, client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Call: lost})
+			stay, err := a.Perform(ctx, client.Effect{Intent: &client.Intent{Kind: "lodging"}, Provider: "hotels", Request: []byte("one"), Call: lost})
 			return stay.GetReceipt(), err
 		})
 	}

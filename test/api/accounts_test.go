@@ -68,7 +68,7 @@ func (g *bureau) is(err, want error, advice ...string) {
 
 func room(guest string, from, to, amount int64) client.Effect {
 	return client.Effect{
-		Intent: &client.Intent{Kind: "lodging", Subject: guest, Span: &client.Span{From: from, To: to}}, Provider: "hotel",
+		Intent: &client.Intent{Kind: "lodging", Subject: guest, Span: &client.Span{From: from, To: to}}, Provider: "hotel", Request: []byte("room"),
 		Purpose: client.Book, Amount: amount, Currency: "usd", Accounts: []string{"card"}, Exclusive: true,
 		Call: func(context.Context, *client.Grant) ([]byte, error) { return []byte("ok"), nil },
 	}

@@ -87,7 +87,7 @@ func TestClosingUnderLoadAndFailover(t *testing.T) {
 			for step := 0; ctx.Err() == nil; {
 				kind := fmt.Sprint("night-", step)
 				_, err := sdk.Run(ctx, client.Step{Task: name(i), Name: kind, Takeover: true}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
-					_, err := a.Perform(ctx, client.Effect{Intent: &client.Intent{Kind: kind}, Provider: "hotels",
+					_, err := a.Perform(ctx, client.Effect{Intent: &client.Intent{Kind: kind}, Provider: "hotels", Request: []byte("room"),
 						Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
 							token, err := g.ReadToken()
 							if err != nil {

@@ -17,7 +17,7 @@ func TestAccountsAreCountedAgainInARestoredCluster(t *testing.T) {
 	book := func(s *site, task, guest string, amount int64) error {
 		_, err := s.ledger.Run(t.Context(), client.Step{Task: task, Name: "book"}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 			_, err := a.Perform(ctx, client.Effect{
-				Intent: &client.Intent{Kind: "lodging", Subject: guest, Span: &client.Span{From: 22_037, To: 22_040}}, Provider: "hotel", Amount: amount,
+				Intent: &client.Intent{Kind: "lodging", Subject: guest, Span: &client.Span{From: 22_037, To: 22_040}}, Provider: "hotel", Request: []byte("room"), Amount: amount,
 				Call: func(context.Context, *client.Grant) ([]byte, error) { return []byte(task), nil },
 			})
 			return nil, err

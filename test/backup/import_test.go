@@ -15,19 +15,19 @@ func TestARetryFindsTheEffectThatWasImportedAfterARestore(t *testing.T) {
 	t.Parallel()
 	old, dir := newSite(t, oneNode), t.TempDir()
 	old.backUp(dir)
-	lost, err := old.book(t.Context(), "trip", "hotel", nil)
+	lost, err := old.book(t.Context(), "trip", "hotel", []byte("room"))
 	must(t, err)
 
 	restored := restore(t, dir, oneNode, "--replicas", "1")
 	effect := []string{
 		"--task", "trip", "--step", "hotel", "--kind", "lodging", "--subject", "hotel", "--provider", "hotel",
-		"--token", lost.token, "--receipt", lost.token,
+		"--token", lost.token, "--receipt", lost.token, "--request", "room",
 	}
 	restored.start("import", effect...).want(0, "Imported as "+lost.token)
 	restored.start("import", effect...).want(0, "on record already")
 	restored.releaseHold()
 
-	retried, err := restored.book(t.Context(), "trip", "hotel", nil)
+	retried, err := restored.book(t.Context(), "trip", "hotel", []byte("room"))
 	must(t, err)
 	effects, err := restored.ledger.Effects(t.Context(), "trip", 0)
 	must(t, err)
@@ -39,12 +39,12 @@ func TestARetryFindsTheEffectThatWasImportedAfterARestore(t *testing.T) {
 func TestAFileIsImportedRowByRowAndOnlyOnce(t *testing.T) {
 	t.Parallel()
 	s, file := newSite(t, oneNode), filepath.Join(t.TempDir(), "statement.csv")
-	must(t, os.WriteFile(file, []byte("\ufeffTask;Kind;Subject;From;To;Receipt;Amount;Provider\r\n"+
-		"trip-1;lodging;Zoë;2027-03-03;2027-03-06;H-1;30000;\r\n"+
-		"trip-1;lodging;Zoë;2027-03-05;2027-03-08;H-2;30000;\r\n"+
-		"trip-2;lodging;Ann;;;H-3;300,00;\r\n"+
-		"trip-3;lodging;Bo;;;H-4;100;motel\r\n"+
-		"trip-4;lodging;Cy;;;H-5;100;\r\n"), 0o600))
+	must(t, os.WriteFile(file, []byte("\ufeffTask;Kind;Subject;From;To;Receipt;Amount;Provider;Request\r\n"+
+		"trip-1;lodging;Zoë;2027-03-03;2027-03-06;H-1;30000;;room\r\n"+
+		"trip-1;lodging;Zoë;2027-03-05;2027-03-08;H-2;30000;;room\r\n"+
+		"trip-2;lodging;Ann;;;H-3;300,00;;room\r\n"+
+		"trip-3;lodging;Bo;;;H-4;100;motel;room\r\n"+
+		"trip-4;lodging;Cy;;;H-5;100;;room\r\n"), 0o600))
 	refusals := []string{"Line 3 is refused: CONFLICT", "Line 4 is refused: amount", `Line 5 is refused: provider "motel"`}
 	s.start("import", "--file", file, "--provider", "hotel").want(1, append(refusals, "2 imported, 0 on record already, 3 refused")...)
 	s.start("import", "--file", file, "--provider", "hotel").want(1, append(refusals, "0 imported, 2 on record already, 3 refused")...)
@@ -53,7 +53,7 @@ func TestAFileIsImportedRowByRowAndOnlyOnce(t *testing.T) {
 	nights := client.Nights(time.Date(2027, 3, 3, 0, 0, 0, 0, time.UTC), time.Date(2027, 3, 6, 0, 0, 0, 0, time.UTC))
 	receipt, err := s.ledger.Run(t.Context(), client.Step{Task: "trip-1", Name: "hotel"}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 		stay, err := a.Perform(ctx, client.Effect{
-			Intent: &client.Intent{Kind: "lodging", Subject: "Zoë", Span: nights}, Provider: "hotel", Amount: 30000,
+			Intent: &client.Intent{Kind: "lodging", Subject: "Zoë", Span: nights}, Provider: "hotel", Request: []byte("room"), Amount: 30000,
 			Call: func(context.Context, *client.Grant) ([]byte, error) {
 				return nil, errors.New("the hotel was booked again")
 			},

@@ -29,7 +29,10 @@ func (s *site) reconcile(statement string, args ...string) *run {
 // sell runs a step of one call at the hotel, and returns its claim. With no receipt, the call must not be made.
 func (s *site) sell(task, step string, e client.Effect, receipt string) (c client.Performed) {
 	s.t.Helper()
-	e.Intent, e.Provider = &client.Intent{Kind: "lodging"}, "hotel"
+	e.Intent, e.Provider, e.Request = &client.Intent{Kind: "lodging"}, "hotel", []byte("room")
+	if e.Currency == "" && (e.Purpose == client.Book || e.Purpose == client.Hold) {
+		e.Currency = "usd"
+	}
 	e.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 		if receipt == "" {
 			s.t.Errorf("%s/%s is called again", task, step)
@@ -49,7 +52,7 @@ func (s *site) sell(task, step string, e client.Effect, receipt string) (c clien
 func (s *site) claimRoom(task string) string {
 	s.t.Helper()
 	attempt := read(s.t, s.api.Ledger.Begin, &v1.BeginRequest{Task: task, Step: "book", AttemptId: "a", LeaseMs: 600_000}).Attempt
-	return read(s.t, s.api.Ledger.Claim, &v1.ClaimRequest{Attempt: attempt, ClaimId: "c", Provider: "hotel", Intent: &v1.Intent{Kind: "lodging"}, Amount: 300}).Claim.Token
+	return read(s.t, s.api.Ledger.Claim, &v1.ClaimRequest{Attempt: attempt, ClaimId: "c", Provider: "hotel", Intent: &v1.Intent{Kind: "lodging"}, Request: []byte("room"), Amount: 300}).Claim.Token
 }
 
 func (s *site) wantPaid(task string, want int64) {
@@ -68,18 +71,18 @@ func TestOneReconcilePutsARestoredLedgerRight(t *testing.T) {
 	const inDoubt = 351
 	old, dir, room := newSite(t, localcluster.Options{Nodes: 1, Partitions: 4}), t.TempDir(), client.Effect{Amount: 300}
 	var statement strings.Builder
-	statement.WriteString("token,id,amount,purpose,of,key,status,task,step,kind\n")
+	statement.WriteString("token,id,amount,purpose,of,key,status,task,step,kind,request\n")
 	for i := range inDoubt {
-		fmt.Fprintf(&statement, "%s,H-%d,300,,,,confirmed,open-%[2]d,book,lodging\n", old.claimRoom(fmt.Sprint("open-", i)), i)
+		fmt.Fprintf(&statement, "%s,H-%d,300,,,,confirmed,open-%[2]d,book,lodging,\n", old.claimRoom(fmt.Sprint("open-", i)), i)
 	}
 	neverSent := old.claimRoom("unsent")
 	old.sell("refunded", "book", client.Effect{Amount: 300, Purpose: client.Book}, `{"id": "H-refunded", "floor": 3}`)
 	old.sell("moved", "book", room, `{"id": "H-first"}`)
 	old.backUp(dir)
 	refund := client.Effect{Amount: 80, Purpose: client.Refund, Key: "noise"}
-	fmt.Fprintf(&statement, "%s,R-1,80,refund,H-refunded,noise,confirmed,,,\n,H-refunded,300,,,,confirmed,,,\n", old.sell("refunded", "chat", refund, `{"id": "R-1"}`).Token)
-	fmt.Fprintf(&statement, "%s,H-forgotten,300,,,,confirmed,forgotten,book,lodging\n", old.sell("forgotten", "book", room, `{"id": "H-forgotten"}`).Token)
-	statement.WriteString(",H-second,450,,,,confirmed,moved,move,lodging\n,H-first,,,,,cancelled,,,\n")
+	fmt.Fprintf(&statement, "%s,R-1,80,refund,H-refunded,noise,confirmed,,,,\n,H-refunded,300,,,,confirmed,,,,\n", old.sell("refunded", "chat", refund, `{"id": "R-1"}`).Token)
+	fmt.Fprintf(&statement, "%s,H-forgotten,300,,,,confirmed,forgotten,book,lodging,room\n", old.sell("forgotten", "book", room, `{"id": "H-forgotten"}`).Token)
+	statement.WriteString(",H-second,450,,,,confirmed,moved,move,lodging,room\n,H-first,,,,,cancelled,,,,\n")
 
 	s := restore(t, dir, localcluster.Options{Nodes: 3}, "--partitions", "5")
 	s.reconcile(statement.String()).want(1, "1 match, 352 differ, 3 are only on the statement, 0 are only in the ledger", "--apply would put right: 355.")

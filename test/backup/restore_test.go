@@ -159,7 +159,7 @@ func TestARestoredClusterGrantsNothingUntilReleasedAndReusesNothing(t *testing.T
 	old, dir := newSite(t, oneNode), t.TempDir()
 	openAttempt, open, err := old.claim("open")
 	must(t, err)
-	refunded, err := old.book(t.Context(), "refunded", "hotel", nil)
+	refunded, err := old.book(t.Context(), "refunded", "hotel", []byte("room"))
 	must(t, err)
 	lateAttempt, late, err := old.claim("late")
 	must(t, err)

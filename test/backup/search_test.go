@@ -9,7 +9,7 @@ import (
 func TestASearchJustAfterARestoreFindsEveryClaim(t *testing.T) {
 	t.Parallel()
 	old, dir, tasks := newSite(t, oneNode), t.TempDir(), names("trip", 300)
-	old.bookEach(tasks, "zurich", 0)
+	old.bookEach(tasks, "zurich", 1)
 	old.backUp(dir)
 	fresh, found := restore(t, dir, oneNode, "--partitions", "3", "--replicas", "1"), 0
 	for request, more := (&v1.SearchClaimsRequest{Text: "zurich"}), true; more; {

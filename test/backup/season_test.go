@@ -59,7 +59,7 @@ func (s *site) startSeason(agents int, longestCall time.Duration) *season {
 // travel pays for a room. Every third trip then gets a refund.
 func (h *season) travel(ctx context.Context, ledger *client.Client, trip int64) error {
 	task := fmt.Sprint("trip-", trip)
-	if err := h.step(ctx, ledger, task, "charge", client.Effect{Purpose: client.Charge, Amount: 100 + trip%900}); err != nil || trip%3 != 0 {
+	if err := h.step(ctx, ledger, task, "charge", client.Effect{Purpose: client.Charge, Amount: 100 + trip%900, Currency: "usd"}); err != nil || trip%3 != 0 {
 		return err
 	}
 	return h.step(ctx, ledger, task, "refund", client.Effect{Purpose: client.Refund, Amount: 1 + trip%90, Key: "noise"})

@@ -53,7 +53,7 @@ func (s *site) awaitCopy() {
 func (s *site) spend(task, guest string, amount int64) error {
 	_, err := s.ledger.Run(s.t.Context(), client.Step{Task: task, Name: "book"}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 		_, err := a.Perform(ctx, client.Effect{
-			Intent: &client.Intent{Kind: "lodging", Subject: guest, Span: &client.Span{From: 22_037, To: 22_040}}, Provider: "inn", Amount: amount,
+			Intent: &client.Intent{Kind: "lodging", Subject: guest, Span: &client.Span{From: 22_037, To: 22_040}}, Provider: "inn", Request: []byte("room"), Amount: amount,
 			Call: func(context.Context, *client.Grant) ([]byte, error) { return []byte(task), nil },
 		})
 		return nil, err
@@ -185,7 +185,7 @@ func TestAPromotionIsARestore(t *testing.T) {
 	must(t, err)
 	t.Cleanup(both.Close)
 	worker := &site{t: t, ledger: both}
-	kept, err := worker.book(t.Context(), "kept", "stay", nil)
+	kept, err := worker.book(t.Context(), "kept", "stay", []byte("room"))
 	must(t, err)
 	live := read(t, first.api.Ledger.Begin, &v1.BeginRequest{Task: "live", Step: "stay", AttemptId: "once", LeaseMs: 300_000}).Attempt
 	follow := second.standby("follow", first)
@@ -210,7 +210,7 @@ func TestAPromotionIsARestore(t *testing.T) {
 	second.standby("switch", first).want(1, "promoted by force")
 	second.standby("promote", first, "--accept-data-loss").want(0, "sealed for good", "is NOT held")
 	for _, s := range []*site{worker, first} {
-		later, err := s.book(t.Context(), "later", "stay", nil)
+		later, err := s.book(t.Context(), "later", "stay", []byte("room"))
 		must(t, err)
 		second.wantBookings([]booking{later})
 	}
@@ -343,7 +343,7 @@ func TestAStandbyCatchesUpWithoutTheLogAndMovesOn(t *testing.T) {
 			t.Errorf("a repeat gets\n%v, not\n%v", again, begun[task])
 		}
 	}
-	first.as("").bookEach(names("new", 5), "stay", 0)
+	first.as("").bookEach(names("new", 5), "stay", 1)
 }
 
 func TestAStandbyNoticesThatTheFirstClusterHasGoneBack(t *testing.T) {
@@ -353,7 +353,7 @@ func TestAStandbyNoticesThatTheFirstClusterHasGoneBack(t *testing.T) {
 	must(t, node.Terminate())
 	old := copyOf(t, node.Data)
 	must(t, node.Start())
-	first.bookEach(names("lost", 20), "stay", 0)
+	first.bookEach(names("lost", 20), "stay", 1)
 	follow := second.standby("follow", first)
 	second.awaitCopy()
 	must(t, errors.Join(node.Terminate(), os.RemoveAll(node.Data), os.Rename(old, node.Data)))
@@ -361,7 +361,7 @@ func TestAStandbyNoticesThatTheFirstClusterHasGoneBack(t *testing.T) {
 	must(t, node.Start())
 	follow.want(1, "has lost writes")
 	first.releaseHold()
-	first.bookEach(names("other", 400), "stay", 0)
+	first.bookEach(names("other", 400), "stay", 1)
 	second.standby("switch", first).want(1, "has lost writes")
 }
 
@@ -394,7 +394,7 @@ func TestKeysAndProvidersGoAcross(t *testing.T) {
 
 	second.as(own).standby("switch", first, "--max-pause", "1m").want(0)
 	second.as(leaked).start("key list").want(1, "unauthenticated")
-	first.as(worker).bookEach(names("trip", 3), "stay", 0)
+	first.as(worker).bookEach(names("trip", 3), "stay", 1)
 	if now := read(t, second.api.Review.ListProviders, &v1.ListProvidersRequest{}); !now.EqualVT(providers) {
 		t.Errorf("the providers are %v, not %v", now, providers)
 	}

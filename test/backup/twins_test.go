@@ -31,7 +31,10 @@ func planTrip(r *rand.Rand) (calls []tripCall) {
 	step, checkOut, cancelOnLoss := "s0", int64(4), r.IntN(3) == 0
 	payment, needs := &client.Intent{Kind: "payment"}, []*client.Need{client.NeedIntent(&client.Intent{Kind: "lodging"})}
 	stay := func() *client.Intent { return &client.Intent{Kind: "lodging", Span: &v1.Span{From: 1, To: checkOut}} }
-	plan := func(e client.Effect) { calls = append(calls, tripCall{step, e}) }
+	plan := func(e client.Effect) {
+		e.Currency = "usd"
+		calls = append(calls, tripCall{step, e})
+	}
 	book := func(price int64) {
 		plan(client.Effect{Intent: stay(), Purpose: client.Book, Amount: price, Request: fmt.Append(nil, "room-", price), IfDiffers: client.Replace})
 	}

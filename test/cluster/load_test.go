@@ -72,6 +72,7 @@ func (l *load) book(ctx context.Context, task string) {
 		stay, err := a.Perform(ctx, client.Effect{
 			Intent:   &client.Intent{Kind: "lodging"},
 			Provider: "hotel",
+			Request:  []byte("room"),
 			Call: func(_ context.Context, g *client.Grant) ([]byte, error) {
 				token, err := g.ReadToken()
 				return []byte(token), err

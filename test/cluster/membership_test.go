@@ -203,7 +203,7 @@ func TestWorkAndFailoverGoOnWithoutTheDirectory(t *testing.T) {
 	book := func(step string) {
 		_, err := ledger.Run(t.Context(), client.Step{Task: name, Name: step}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 			_, err := a.Perform(ctx, client.Effect{
-				Intent: &client.Intent{Kind: step}, Provider: name,
+				Intent: &client.Intent{Kind: step}, Provider: name, Request: []byte("room"),
 				Call: func(context.Context, *client.Grant) ([]byte, error) { return nil, errors.New("timed out") },
 			})
 			return nil, err

@@ -71,7 +71,7 @@ type scenario struct {
 	homes    map[string]string // The driver of each attempt.
 	requests map[string]*request
 	load     *load
-	approval string // What the last pause returned.
+	approval string // That of the last question.
 }
 
 func play(t *testing.T, script script, cluster *localcluster.Cluster, argv []string) {
@@ -255,7 +255,9 @@ func (s *scenario) do(l line) (problem string) {
 			return reply.mismatch(l.want)
 		}
 		if l.label == "" {
-			return judge(r, l.want)
+			reply := replyTo(r)
+			s.approval = cmp.Or(reply.text("approval"), s.approval)
+			return judgeReply(reply, l.want)
 		}
 		s.requests[l.label] = r
 	}
@@ -282,8 +284,9 @@ func (s *scenario) facts() fields {
 	return facts
 }
 
-func judge(r *request, want fields) string {
-	reply := replyTo(r)
+func judge(r *request, want fields) string { return judgeReply(replyTo(r), want) }
+
+func judgeReply(reply, want fields) string {
 	reply["provider"] = short(reply.text("provider"))
 	return reply.mismatch(want)
 }

@@ -23,6 +23,7 @@ type providers struct {
 	barred        map[string]bool
 	bookings      []*booking
 	lastCall      fields // The question of the latest call.
+	cancelKeys    map[string]bool
 	heldCancels   []func()
 	keyLife       time.Duration // After this, a repeat acts again. 0: never.
 }
@@ -35,7 +36,7 @@ type booking struct {
 }
 
 func newProviders(t *testing.T) *providers {
-	return &providers{t: t, counts: map[string]int{}, requests: map[string]string{}, lastToken: map[string]string{}, barred: map[string]bool{}}
+	return &providers{t: t, counts: map[string]int{}, requests: map[string]string{}, lastToken: map[string]string{}, barred: map[string]bool{}, cancelKeys: map[string]bool{}}
 }
 
 // short undoes the prefix that keeps scenarios' providers apart.
@@ -67,6 +68,9 @@ func (w *providers) asked(p *process, r *request, q fields) {
 		}
 		if sale, _, _ := strings.Cut(q.text("amended"), ","); q.text("ask") == "cancel" && sale != "" && w.requests[token] == "" {
 			token = sale // Its last part was made outside.
+		}
+		if q.text("ask") == "cancel" {
+			w.cancelKeys[q.text("key")] = true
 		}
 		answer := w.chore(q.text("ask"), short(q.text("provider")), token)
 		if answer["outcome"] == "cancelled" {
@@ -142,7 +146,11 @@ func (w *providers) chore(kind, provider, token string) fields {
 		return fields{"outcome": "cancelled"}
 	case b != nil && b.ended:
 		return fields{"outcome": "ended"}
-	case b != nil && b.pending && w.check != "settled":
+	case b != nil && b.pending && w.check == "settled":
+		return fields{"outcome": "confirmed", "receipt": b.receipt}
+	case b != nil && b.pending && w.check == "bare":
+		return fields{"outcome": "exists", "receipt": b.receipt}
+	case b != nil && b.pending:
 		return fields{"outcome": "pending", "receipt": b.receipt}
 	case b != nil:
 		return fields{"outcome": "exists", "receipt": b.receipt}
@@ -203,7 +211,7 @@ func (w *providers) facts() fields {
 	return fields{
 		"calls": w.counts["call"], "works": w.counts["work"], "checks": w.counts["check"], "cancels": w.counts["cancel"],
 		"repeats": w.counts["repeat"], "waits": w.counts["wait"], "interrupted": w.counts["interrupted"], "standing": standing,
-		"saw_needs": w.lastCall["needs"], "saw_amended": w.lastCall["amended"],
+		"cancel_keys": len(w.cancelKeys), "saw_needs": w.lastCall["needs"], "saw_amended": w.lastCall["amended"],
 		"saw_amount": w.lastCall["amount"], "saw_currency": w.lastCall["currency"], "saw_sale": w.lastCall["sale"],
 	}
 }

@@ -24,7 +24,7 @@ func (c *cluster) retention(args ...string) (string, error) {
 func (c *cluster) bookSpan(task, kind string, to int64) error {
 	_, err := c.sdk.Run(c.tb.Context(), client.Step{Task: task, Name: kind}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 		_, err := a.Perform(ctx, client.Effect{
-			Intent: &client.Intent{Kind: kind, Span: &client.Span{From: to - 3, To: to}}, Provider: "hotels",
+			Intent: &client.Intent{Kind: kind, Span: &client.Span{From: to - 3, To: to}}, Provider: "hotels", Request: []byte("room"),
 			Call: func(context.Context, *client.Grant) ([]byte, error) { return nil, nil },
 		})
 		return nil, err

@@ -77,7 +77,7 @@ func arrange(ctx context.Context, ledger *client.Client, trip string) error {
 	room, payment := &client.Intent{Kind: "lodging"}, &client.Intent{Kind: "payment"}
 	_, err := ledger.Run(ctx, client.Step{Task: trip, Name: "book"}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 		for _, e := range []client.Effect{
-			{Intent: payment, Purpose: client.Hold, Amount: 500},
+			{Intent: payment, Purpose: client.Hold, Amount: 500, Request: []byte("Visa 4242")},
 			{Intent: room, Purpose: client.Book, Amount: 300, Request: []byte("Harbour"), IfDiffers: client.KeepOrSwap},
 			{Intent: payment, Purpose: client.Capture, Needs: []*client.Need{client.NeedIntent(room)}, Price: client.TotalOfNeeds, ReleasesRest: true},
 		} {

@@ -58,7 +58,7 @@ func eachOf(n int, do func(i int) error) error {
 
 func (f *Firm) openCards(ctx context.Context) error {
 	return eachOf(f.w.Sharing.Cards, func(card int) error {
-		_, err := f.others.SetAccount(ctx, f.cardName(card), client.AccountSettings{Limit: f.w.Sharing.Limit, Currency: "usd"})
+		_, err := f.others.SetAccount(ctx, f.cardName(card), client.AccountSettings{Limit: f.w.Sharing.Limit, Currency: currency})
 		return err
 	})
 }

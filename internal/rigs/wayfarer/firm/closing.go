@@ -109,10 +109,10 @@ func (a *attempt) charge(ctx context.Context, at *spot) error {
 			return err
 		}
 		done := true
-		if a.closing.Stated && b.total > 0 {
-			done, err = a.payStated(ctx, b, b.needs(), at)
-		} else {
-			err = a.chargeFor(ctx, b, at)
+		if b.total > 0 {
+			done, err = a.pay(ctx, b, at)
+		} else if b.charge != nil {
+			err = a.resolve(ctx, a.sdk.Cancel, b.charge)
 		}
 		if overtaken(err) {
 			time.Sleep(billPoll)
@@ -127,27 +127,6 @@ func overtaken(err error) bool {
 	return slices.ContainsFunc([]error{
 		client.ErrNotPerformed, client.ErrUnmet, client.ErrConflict, client.ErrDiffers, client.ErrUnresolved, client.ErrDrift, client.ErrStale,
 	}, func(target error) bool { return errors.Is(err, target) })
-}
-
-func (a *attempt) chargeFor(ctx context.Context, b bill, at *spot) error {
-	needs := b.needs()
-	old, o := b.charge, order{Want: a.closing.Charge}
-	o.Amount = b.total
-	var amends, replaces string
-	switch {
-	case old == nil && b.total == 0:
-		return nil
-	case old == nil:
-	case b.total == 0:
-		return a.resolve(ctx, a.sdk.Cancel, old)
-	case old.Amount == b.total:
-		return a.keepCharge(ctx, old, needs)
-	case a.closing.AmendsCharge && !old.Pending:
-		o, amends = a.f.amendmentOf(old, o.Want), old.Token
-	default:
-		replaces = old.Token
-	}
-	return a.tryOrder(ctx, o, at, func(e *client.Effect) { e.Needs, e.Amends, e.Replaces = needs, amends, replaces })
 }
 
 func (a *attempt) keepCharge(ctx context.Context, charge *client.Claim, needs []*client.Need) error {

@@ -55,9 +55,7 @@ type Firm struct {
 	names      []string // the providers' names in the ledger
 	fail       func(error)
 	wholeTrips bool
-	// statesPurposes: some trips may hold or refund, so every request has a byte for its purpose.
-	statesPurposes bool
-	steps          sync.Map // by audit.Step, for webhooks to find; only with whole trips
+	steps      sync.Map // by audit.Step, for webhooks to find; only with whole trips
 
 	// The agents have a client for each worker. Other parties, which must outlast them, have another.
 	fleet        fleet
@@ -86,7 +84,6 @@ type Firm struct {
 // fail is told of what makes it pointless to go on.
 func New(w *workload.Workload, o Options, prefix string, fail func(error)) *Firm {
 	f := &Firm{Options: o, Meter: report.NewMeter(len(w.Shapes), w.Warmup), w: w, planner: plan.New(w), prefix: prefix, fail: fail, wholeTrips: w.HasWholeTrips()}
-	f.statesPurposes = slices.ContainsFunc(w.Shapes, func(s workload.Shape) bool { return s.Hold+s.Refund > 0 })
 	var known []audit.Provider
 	for i, spec := range w.Providers {
 		known = append(known, audit.Provider{Name: spec.Name, Lookup: spec.Kind == workload.Lookup, Opaque: spec.Kind == workload.Opaque})

@@ -20,7 +20,7 @@ import (
 type order struct {
 	plan.Want
 	follows audit.Follows
-	purpose client.Purpose // 0 unless its trip states them
+	purpose client.Purpose // 0 unless it is a call of a payment
 }
 
 // request makes a call's arguments: about a dozen bytes that say what is ordered, then
@@ -33,10 +33,7 @@ func (f *Firm) request(s *step, w *order) []byte {
 	}
 	if f.wholeTrips {
 		ref, _ := binary.Append(nil, binary.LittleEndian, reference{s.id, w.follows}) // It fails only for a type of no fixed size.
-		b = append(b, ref...)
-	}
-	if f.statesPurposes {
-		b = append(b, byte(w.purpose))
+		b = append(append(b, ref...), byte(w.purpose))
 	}
 	d := dice.Dice(f.w.Seed).Fork(forRequests, xxhash.Sum64(b))
 	return d.Pad(b, w.RequestBytes)
@@ -78,12 +75,10 @@ func (f *Firm) receive(token string, request []byte) (*received, error) {
 	}
 	if f.wholeTrips {
 		size, err := binary.Decode(rest, binary.LittleEndian, &r.reference)
-		if err != nil || f.statesPurposes && size == len(rest) {
+		if err != nil || size == len(rest) {
 			return nil, unreadable()
 		}
-		if f.statesPurposes {
-			r.Purpose = client.Purpose(rest[size])
-		}
+		r.Purpose = client.Purpose(rest[size])
 	}
 	return r, nil
 }

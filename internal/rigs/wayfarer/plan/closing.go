@@ -30,10 +30,8 @@ type Closing struct {
 	Booking Want
 	// Charge is a new charge, but for its amount.
 	Charge Want
-	// AmendsCharge: a wrong charge is amended if it is final. Otherwise it is replaced.
+	// AmendsCharge: a wrong charge is corrected by an addition if it is final. Otherwise it is replaced.
 	AmendsCharge bool
-	// Stated: the trip's payments state their purposes.
-	Stated bool
 	// Margin, if above 0, has a first payment hold that much more than its sum, capture the sum, and release the rest.
 	Margin int64
 	// Refund is what the step gives back, or 0. All of a trip's refunds are one, under one key.
@@ -53,7 +51,7 @@ func (p *Planner) closing(number uint32, shape *workload.Shape) (steps []Closing
 		})
 	}
 	if pays && shape.Hold+shape.Refund > 0 {
-		return withPurposes(steps, shape, d.Fork(forPurposes))
+		return withHoldAndRefund(steps, shape, d.Fork(forPurposes))
 	}
 	return steps
 }
@@ -61,8 +59,8 @@ func (p *Planner) closing(number uint32, shape *workload.Shape) (steps []Closing
 // forPurposes keeps those draws apart, so that a workload without them is the same run as before they existed.
 const forPurposes = 1
 
-// withPurposes may turn a payment into a hold, and add two steps that each ask for the same refund.
-func withPurposes(steps []Closing, shape *workload.Shape, d dice.Dice) []Closing {
+// withHoldAndRefund may turn a payment into a hold, and add two steps that each ask for the same refund.
+func withHoldAndRefund(steps []Closing, shape *workload.Shape, d dice.Dice) []Closing {
 	holds, refunds := d.Chance(shape.Hold), d.Chance(shape.Refund)
 	if holds {
 		steps[0].Margin = int64(d.Between(1, 100))
@@ -72,9 +70,6 @@ func withPurposes(steps []Closing, shape *workload.Shape, d dice.Dice) []Closing
 		for range 2 {
 			steps = slices.Insert(steps, d.Between(1, len(steps)), refund)
 		}
-	}
-	for i := range steps {
-		steps[i].Stated = holds || refunds
 	}
 	return steps
 }

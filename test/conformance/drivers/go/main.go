@@ -24,7 +24,7 @@ type command struct {
 	Op, Attempt, Task, Step, Kind, Subject, Budget            string
 	Provider, Request, Receipt, Result, Key, Value            string
 	Token, Outcome, Error, Fail, Requires, Cancel, Corrects   string
-	Needs, Replaces, Amends, Subjects, Guard                  string
+	Needs, Replaces, Amends, Subjects, Guard, Ask             string
 	Takeover, Revise, Declined, Wait, Reopen, Pending, Priced bool
 	Rank, Version                                             uint64
 	Amount, Charged                                           *int64
@@ -32,7 +32,9 @@ type command struct {
 	AllowUndone                                               bool `json:"allow_undone"`
 	Purpose, Currency, Of, Input, Approval, Otherwise         string
 	Accounts                                                  []string
-	Failed, Exclusive                                         bool
+	Failed, Exclusive, Rollback                               bool
+	InLoop                                                    bool   `json:"in_loop"`
+	NeedsToken                                                string `json:"needs_token"`
 	WithinMs                                                  int64  `json:"within_ms"`
 	ReleasesRest                                              bool   `json:"releases_rest"`
 	NothingToUndo                                             bool   `json:"nothing_to_undo"`
@@ -132,6 +134,9 @@ func (d *driver) failure(err error) object {
 	if refusal, ok := errors.AsType[*client.Error](err); ok {
 		reply["standing"] = receipts(refusal.Standing)
 	}
+	if paused, ok := errors.AsType[*client.Paused](err); ok {
+		reply["approval"] = paused.Approval
+	}
 	if undone, ok := errors.AsType[*client.Undone](err); ok {
 		d.undone.Store(undone)
 		reply["result"], reply["undone"], reply["standing"] = string(undone.Result), receipts(undone.Effects), receipts(undone.Standing)
@@ -189,7 +194,7 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 		d.attempts.Store(c.Attempt, a)
 		return object{"epoch": a.Epoch()}, nil
 	case "perform":
-		p, err := a.Perform(ctx, d.effect(c))
+		p, err := a.Perform(ctx, d.effect(a, c))
 		return object{
 			"provider": p.GetProvider(), "receipt": string(p.GetReceipt()), "amount": p.GetAmount(),
 			"existed": p.Existed, "differs": p.Differs, "pending": p.GetPending(), "amended_to": string(p.AmendedTo.GetReceipt()),
@@ -212,12 +217,12 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	case "run":
 		result, err := d.ledger.Run(ctx, step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 			_, _ = d.ask(object{"ask": "work", "id": c.ID})
-			p, err := a.Perform(ctx, d.effect(c))
+			p, err := a.Perform(ctx, d.effect(a, c))
 			return p.GetReceipt(), err
 		})
 		return object{"result": string(result)}, err
 	case "one_call":
-		result, err := d.ledger.Perform(ctx, step, d.effect(c))
+		result, err := d.ledger.Perform(ctx, step, d.effect(nil, c))
 		return object{"result": string(result)}, err
 	case "decide":
 		decide := a.Decide
@@ -271,7 +276,11 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 		}
 		_, err = a.Keep(ctx, c.Token)
 	case "cancel":
-		_, err = a.Cancel(ctx, c.Token)
+		cancel := a.Cancel
+		if c.Rollback {
+			cancel = a.Rollback
+		}
+		_, err = cancel(ctx, c.Token)
 	case "set_task":
 		_, err = d.ledger.SetTask(ctx, c.Task, c.settings())
 	case "set_provider":
@@ -301,14 +310,14 @@ func span(checkIn, checkOut string) *client.Span {
 	return client.Nights(in, out)
 }
 
-func (d *driver) effect(c command) client.Effect {
+func (d *driver) effect(a *client.Attempt, c command) client.Effect {
 	e := client.Effect{
 		Intent:   &client.Intent{Kind: c.Kind, Subject: c.Subject, Span: span(c.CheckIn, c.CheckOut)},
 		Provider: c.Provider, Request: []byte(c.Request), Budget: c.Budget,
 		IfDiffers: map[string]client.Policy{"keep": client.Keep, "replace": client.Replace, "swap": client.Swap, "keep_or_swap": client.KeepOrSwap}[c.IfDiffers],
 		Replaces:  c.Replaces, Amends: c.Amends, CancelOnLoss: c.OnLoss == "cancel",
 		Amount: c.amount(), Purpose: purposeOf(c.Purpose), Currency: c.Currency, Key: c.Key, Of: c.Of, ReleasesRest: c.ReleasesRest,
-		Accounts: c.Accounts, Exclusive: c.Exclusive,
+		Accounts: c.Accounts, Exclusive: c.Exclusive, InLoop: c.InLoop, Rollback: c.Rollback,
 		Call: func(ctx context.Context, g *client.Grant) ([]byte, error) {
 			if c.Fail == "unread" {
 				d.unread.Store(g)
@@ -360,6 +369,15 @@ func (d *driver) effect(c command) client.Effect {
 			return err
 		}
 	}
+	if c.Guard == "pause" {
+		e.Before = func(ctx context.Context) error {
+			_, err := a.Pause(ctx, "manager")
+			return err
+		}
+	}
+	if c.Ask != "" {
+		e.Before = func(ctx context.Context) error { return client.Ask(ctx, c.Ask) }
+	}
 	if c.Priced {
 		e.Request, e.Amount, e.Price = nil, 0, priceOfNeeds
 	}
@@ -372,7 +390,7 @@ func priceOfNeeds(b client.Basis) (request []byte, amount int64, err error) {
 }
 
 func (d *driver) performAll(ctx context.Context, a *client.Attempt, c command) (object, error) {
-	call := d.effect(c).Call
+	call := d.effect(a, c).Call
 	batch := client.Batch{Call: func(ctx context.Context, items []*client.Item) error {
 		for _, item := range items {
 			receipt, err := call(ctx, item.Grant)
@@ -385,7 +403,7 @@ func (d *driver) performAll(ctx context.Context, a *client.Attempt, c command) (
 		return nil
 	}}
 	for subject := range strings.SplitSeq(c.Subjects, ",") {
-		e := d.effect(c)
+		e := d.effect(a, c)
 		e.Intent.Subject, e.Call = subject, nil
 		batch.Effects = append(batch.Effects, e)
 	}
@@ -415,7 +433,7 @@ func (d *driver) standing(ctx context.Context, task string) (object, error) {
 func (d *driver) provider(c command) client.Provider {
 	p := client.Provider{
 		Name: c.Provider, LateCallBound: ms(c.LateCallBoundMs), Version: c.Version, ChoreTimeout: ms(c.ChoreTimeoutMs), Check: d.check(c),
-		PendingCheck: ms(c.PendingCheckMs), CancelsAmendments: c.Cancel != "part", NothingToUndo: c.NothingToUndo,
+		PendingCheck: ms(c.PendingCheckMs), CancelsAmendments: c.Cancel != "part", NothingToUndo: c.NothingToUndo, NeedsToken: c.NeedsToken == "yes",
 	}
 	if c.Cancel != "none" {
 		p.Cancel = d.chore("cancel")
@@ -429,9 +447,11 @@ func (d *driver) chore(kind string) func(context.Context, *client.Claim) (client
 		for _, earlier := range c.Amended {
 			amended = append(amended, earlier.Token)
 		}
-		answer, err := d.ask(object{"ask": kind, "provider": c.Provider, "token": c.Token, "request": string(c.Request), "amended": amended})
-		if answer.Outcome == "pending" {
-			return client.Finding{Outcome: client.Exists, Receipt: []byte(answer.Receipt), Pending: true}, err
+		answer, err := d.ask(object{
+			"ask": kind, "provider": c.Provider, "token": c.Token, "request": string(c.Request), "amended": amended, "key": client.CancelKey(c),
+		})
+		if pending := answer.Outcome == "pending"; pending || answer.Outcome == "confirmed" {
+			return client.Finding{Outcome: client.Exists, Receipt: []byte(answer.Receipt), Pending: pending, Confirmed: !pending}, err
 		}
 		return client.Finding{Outcome: outcomeOf(answer.Outcome), Receipt: []byte(answer.Receipt)}, err
 	}
@@ -456,11 +476,13 @@ func (d *driver) check(settings command) checks.Func {
 	return d.chore("check")
 }
 
-// lateAnswer is how a ready check hears that an effect is pending or has ended.
+// lateAnswer is how a ready check hears that an effect is pending, is final or has ended.
 func lateAnswer(f client.Finding) error {
 	switch {
 	case f.Pending:
 		return checks.ErrPending
+	case f.Confirmed:
+		return checks.ErrConfirmed
 	case f.Outcome == client.Ended:
 		return checks.ErrEnded
 	}
@@ -483,7 +505,7 @@ func nameOf(err error) string {
 		{"unresolved", client.ErrUnresolved}, {"conflict", client.ErrConflict}, {"drift", client.ErrDrift},
 		{"over_budget", client.ErrOverBudget}, {"kept", client.ErrKept}, {"differs", client.ErrDiffers},
 		{"not_performed", client.ErrNotPerformed}, {"invalid", client.ErrInvalid}, {"not_found", client.ErrNotFound},
-		{"denied", client.ErrDenied}, {"ended", client.ErrEnded}, {"undone", client.ErrUndone},
+		{"denied", client.ErrDenied}, {"paused", client.ErrPaused}, {"ended", client.ErrEnded}, {"undone", client.ErrUndone},
 		{"unmet", client.ErrUnmet}, {"unfounded", client.ErrUnfounded}, {"stale", client.ErrStale}, {"aborted", context.Canceled},
 	} {
 		if errors.Is(err, e.err) {

@@ -1,6 +1,7 @@
 package firm
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -10,10 +11,20 @@ import (
 	"intentledger/internal/rigs/audit"
 )
 
-// Some trips state the purpose of each call of their payment. The amount of such a call is the ledger's to say, since
+// Each call of a payment states its purpose. Its amount is the ledger's to say, since
 // it takes earlier refunds off, so a stub sends its provider the granted amount beside its request.
 
-const refundKey = "goodwill"
+const (
+	refundKey = "goodwill"
+	currency  = "usd"
+)
+
+// stateMoney says what a call of a whole trip does with money. Other workloads have plain prices, which no charge adds up.
+func (f *Firm) stateMoney(o order, e *client.Effect) {
+	if f.wholeTrips && !o.follows.Amends {
+		e.Purpose, e.Currency = cmp.Or(o.purpose, client.Book), currency
+	}
+}
 
 // granted is what a stub, or a check that repeats its call, sends beside the request.
 type granted struct {
@@ -51,10 +62,11 @@ func (a *attempt) followUp(sale *client.Claim, purpose client.Purpose, amount in
 	return o
 }
 
-// payStated takes the trip's payment one call further. It is done once that has been paid for what stands.
-func (a *attempt) payStated(ctx context.Context, b bill, needs []*client.Need, at *spot) (done bool, err error) {
+// pay takes the trip's payment one call further. It is done once that has been paid for what stands.
+func (a *attempt) pay(ctx context.Context, b bill, at *spot) (done bool, err error) {
 	old, o := b.charge, order{Want: a.closing.Charge, purpose: client.Charge}
 	o.Amount = b.total
+	needs := b.needs()
 	paid, held := old.GetPart().GetPaid(), old.GetPart().GetHeld()
 	var of, key, replaces string
 	switch {
@@ -72,8 +84,21 @@ func (a *attempt) payStated(ctx context.Context, b bill, needs []*client.Need, a
 	default:
 		replaces = old.Token
 	}
-	err = a.tryOrder(ctx, o, at, func(e *client.Effect) { e.Needs, e.Of, e.Key, e.Replaces = needs, of, key, replaces })
+	err = a.tryOrder(ctx, o, at, func(e *client.Effect) {
+		e.Needs, e.Of, e.Key, e.Replaces = needs, of, key, replaces
+		if o.purpose == client.Charge || o.purpose == client.Capture { // The ledger may take a refund off.
+			e.Amount, e.Price = 0, b.price
+		}
+	})
 	return o.purpose == client.Charge, err
+}
+
+// price is an Effect.Price for a request that was made from the bill.
+func (b bill) price(basis client.Basis) (request []byte, amount int64, err error) {
+	if amount, err = basis.Total(); err == nil && amount != b.total {
+		err = client.ErrStale
+	}
+	return nil, amount, err
 }
 
 // refund gives some of a payment back, unless the trip has none.

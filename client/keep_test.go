@@ -1,0 +1,39 @@
+package client_test
+
+import (
+	"context"
+
+	"intentledger/client"
+)
+
+func (tr *trip) mail(text string, policy client.Policy) client.Effect {
+	return client.Effect{Intent: &client.Intent{Kind: "mail"}, Provider: tr.a.name, Request: []byte(text), IfDiffers: policy, Call: tr.a.book}
+}
+
+func oneEffectAnswersOneCallOfAnAttempt(tr *trip) {
+	// The first attempt sends the welcome. The others are its retries.
+	for _, texts := range [][2]string{{"welcome", "invoice"}, {"welcome", "invoice"}, {"invoice", "welcome"}, {"hello", "invoice"}} {
+		for _, policy := range []client.Policy{client.Keep, client.KeepOrSwap} {
+			a := tr.begin(tr.step("mail"))
+			tr.perform(a, tr.mail(texts[0], policy))
+			tr.perform(a, tr.mail(texts[0], policy))
+			_, err := a.Perform(tr.ctx, tr.mail(texts[1], policy))
+			wantErr(tr, err, client.ErrDiffers)
+
+			second := tr.mail(texts[1], client.Keep)
+			second.Call = nil
+			results, err := a.PerformAll(tr.ctx, client.Batch{Effects: []client.Effect{second}, Call: func(context.Context, []*client.Item) error { return nil }})
+			must(tr, err)
+			wantErr(tr, results[0].Err, client.ErrDiffers)
+		}
+	}
+	equal(tr, "calls", tr.a.called(), 1)
+}
+
+func aModelMayBeHandedOneEffectTwice(tr *trip) {
+	step := tr.step("mail")
+	step.ByModel, step.Requires = true, []*client.Intent{}
+	a := tr.begin(step)
+	tr.perform(a, tr.mail("welcome", client.Keep))
+	equal(tr, "it is told", tr.perform(a, tr.mail("invoice", client.Keep)).Differs, true)
+}
