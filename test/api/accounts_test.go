@@ -438,7 +438,8 @@ func TestOnlyAnOperatorWithTheRightChangesALimit(t *testing.T) {
 	treasurer.ok("Review/SetAccount", set)
 	treasurer.ok("Ledger/SetProvider", "%s", rules)
 	a.payer.ok("Review/GetAccount", `{"name":"card"}`).has("changes.0.actor", "treasurer")
-	a.payer.call("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":"bank","intent":{"kind":"payment"},"amount":6}`, a.payer.begin("t", "pay", "a")).
+	a.payer.call("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":"bank","intent":{"kind":"payment"},"amount":6,`+
+		`"terms":{"purpose":"PURPOSE_CHARGE","currency":"usd"}}`, a.payer.begin("t", "pay", "a")).
 		fails("failed_precondition", "card")
 }
 

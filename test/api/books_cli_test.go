@@ -44,7 +44,7 @@ func TestWrittenOffAmendmentsAddWhatTheyChanged(t *testing.T) {
 	s := newShell(t)
 	k := callerOf(t, clustertest.Start(t, 1), 0)
 	k.ok("Ledger/SetProvider", `{"name":"hotels"}`)
-	attempt, room := k.spend("hotel", 300, "")
+	attempt, room := k.spend("hotel", 300, `,"terms":{"purpose":"PURPOSE_BOOK","currency":"usd"}`)
 	k.ok("Ledger/Commit", `{"attempt":%s,"token":%q,"finish":true}`, attempt, room)
 	for i, want := range []string{"lodging 250.", "lodging 200."} {
 		attempt, refund := k.spend(fmt.Sprint("refund-", i), 250, `,"request":"bGVzcw==","follows":{"token":"`+room+`","how":"SUCCESSION_AMEND"}`)

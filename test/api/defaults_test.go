@@ -28,7 +28,8 @@ func TestACheckRepeatsOnlyACallThatItsClientHasSaidMayBeSent(t *testing.T) {
 	} {
 		k.ok("Ledger/SetProvider", `{"name":%q,"needs_token":true}`, name)
 		attempt := k.begin(name, "pay", "a")
-		token := k.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":%q,"intent":{"kind":"payment"},"amount":300}`, attempt, name).get("claim.token")
+		token := k.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":%q,"intent":{"kind":"payment"},"amount":300,`+
+			`"terms":{"purpose":"PURPOSE_CHARGE","currency":"usd"}}`, attempt, name).get("claim.token")
 		if c.method != "" {
 			k.ok(c.method, `{"attempt":%s,"token":%q%s}`, attempt, token, c.fields)
 		}

@@ -21,7 +21,8 @@ import (
 func (k caller) doubt(task, provider string) string {
 	k.t.Helper()
 	attempt := k.begin(task, "pay", "a1")
-	token := k.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":%q,"intent":{"kind":"payment"}}`, attempt, provider).get("claim.token")
+	token := k.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":%q,"intent":{"kind":"payment"},`+
+		`"terms":{"purpose":"PURPOSE_CHARGE","currency":"usd"}}`, attempt, provider).get("claim.token")
 	k.ok("Ledger/Release", `{"attempt":%s}`, attempt)
 	return token
 }

@@ -49,7 +49,7 @@ func (a *agency) key(args string) caller {
 func (a *agency) charge(task string) (attempt, token string) {
 	attempt = a.payer.begin(task, "pay", "a1")
 	return attempt, a.payer.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"c","provider":"bank","intent":{"kind":"payment"},"amount":500,`+
-		`"terms":{"purpose":"PURPOSE_CHARGE"},"request":%q,"decisions":[{"key":"card","value":%[2]q}]}`, attempt, cardInJSON).get("claim.token")
+		`"terms":{"purpose":"PURPOSE_CHARGE","currency":"usd"},"request":%q,"decisions":[{"key":"card","value":%[2]q}]}`, attempt, cardInJSON).get("claim.token")
 }
 
 func (a *agency) pay(task string) string {

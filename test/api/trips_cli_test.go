@@ -10,6 +10,7 @@ import (
 // charge claims a payment of 300 for the lodging.
 func (k caller) charge(attempt, id string) answer {
 	return k.call("Ledger/Claim", `{"attempt":%s,"claim_id":%q,"provider":"hotels","amount":300,
+		"terms":{"purpose":"PURPOSE_CHARGE","currency":"usd"},
 		"intent":{"kind":"payment"},"needs":[{"intent":{"kind":"lodging"}}]}`, attempt, id)
 }
 

@@ -112,7 +112,7 @@ func TestAClaimThatNeedsManyLargeEffectsIsQuickAndKeepsANodeWithinItsMemory(t *t
 	}
 	charge := &v1.ClaimRequest{
 		Attempt: do(beginning("pay", "first")).GetBegin().Attempt, ClaimId: "charge", Provider: "air",
-		Intent: &v1.Intent{Kind: "payment"}, Needs: []*v1.Need{{Intent: &v1.Intent{Kind: "scan"}}},
+		Intent: &v1.Intent{Kind: "receipt"}, Needs: []*v1.Need{{Intent: &v1.Intent{Kind: "scan"}}},
 	}
 	for _, request := range []any{
 		charge, beginning("scans", "second"), &v1.GetTaskRequest{Task: "trip"}, &v1.GetStandingRequest{Task: "trip"},
