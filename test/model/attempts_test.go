@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 func (m *record) stepNamed(name string) *step {
@@ -164,6 +165,7 @@ func (m *record) finish(r *v1.FinishRequest) answer {
 		return m.refuse("UNRESOLVED", "Finish", open...)
 	}
 	if owed := m.owed(a); owed != nil {
+		a.stuck = a.stuck || m.level >= wire.StatedLevel
 		return m.refuse("DRIFT", "Finish", owed...)
 	}
 	if left := m.leftUnfoundedBy(s); left != nil && !r.LeaveUnfounded {

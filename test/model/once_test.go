@@ -67,13 +67,16 @@ func (m *record) handedEarlier(a *attempt, first *claim) int {
 
 // isRepriceOf reports whether a call was priced from its needs, and may be the one that made c.
 func (p *plea) isRepriceOf(c *claim) bool {
-	return p.PricedOn != nil && (string(c.asked.Request) == string(p.Request) || p.Amount != c.amount)
+	return p.PricedOn != nil && string(c.asked.Request) == string(p.Request)
 }
 
 // needsLaterWork reports whether a retry makes the call of c again, and needs something that its step made only after it had c, and that it has yet to come to.
 func (m *record) needsLaterWork(p *plea, c *claim, hadItAt int) bool {
 	bases, met := m.meetNeeds(p.Needs, nil)
-	same := p.isRepriceOf(c) || m.sameCall(c, p) && m.unfounded(m.latest(c))
+	// The call book has both calls, and so knows that this one names other needs.
+	booked := m.level >= wire.StatedLevel && p.IfDiffers != clientDecides && c.asked.IfDiffers != clientDecides && c.asked.Needs != nil && c.by.step == p.by.step
+	otherNeeds := booked && !slices.EqualFunc(p.Needs, c.asked.Needs, (*v1.Need).EqualVT)
+	same := p.isRepriceOf(c) && !otherNeeds || m.sameCall(c, p) && m.unfounded(m.latest(c))
 	return met && p.Follows == nil && same && slices.ContainsFunc(bases, func(b *claim) bool {
 		return slices.Contains(m.unrepeated(p.by), b) && p.by.firstOwed(b).claimedAt > hadItAt
 	})

@@ -4,16 +4,21 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // Late copies, the listing of stopped steps, and the call book.
+
+// caughtRefusals are those that a retry is given again.
+var caughtRefusals = []string{"DIFFERS", "CONFLICT", "UNMET", "OVER_BUDGET"}
 
 // claim also notes what its answer leaves behind.
 func (m *record) claim(p *plea) answer {
 	reply := m.judgeClaim(p)
 	if p.by != nil && reply.refused() {
 		m.noteRefusal(p, reply)
-	} else if p.by != nil {
+	}
+	if p.by != nil && (!reply.refused() || m.level >= wire.StatedLevel && slices.Contains(caughtRefusals, reply.text)) {
 		p.by.step.calls = append(p.by.step.calls, answeredCall{p, reply})
 	}
 	return reply
@@ -34,7 +39,7 @@ type answeredCall struct {
 }
 
 // bookMayAnswer reports whether a request is a retry's call that is like an earlier attempt's, and either
-// replaces an effect or had an answer that no longer holds. The model has no call book, and so cannot predict it.
+// replaces an effect or had an answer that may no longer hold. The model has no call book, and so cannot predict it.
 func (m *record) bookMayAnswer(request any) bool {
 	var claims []*v1.ClaimRequest
 	switch r := request.(type) {
@@ -48,7 +53,7 @@ func (m *record) bookMayAnswer(request any) bool {
 		return a != nil && r.IfDiffers != clientDecides && slices.ContainsFunc(a.step.calls, func(c answeredCall) bool {
 			effect := c.reply.effect
 			alike := string(c.Request) == string(r.Request) && (c.Amount == r.Amount || r.Needs != nil) || c.PricedOn != nil && r.PricedOn != nil
-			return c.by != a && c.Intent.EqualVT(r.Intent) && alike && (!effect.in(committed) || r.Follows != nil && r.Follows.How != amend || m.unfounded(effect))
+			return c.by != a && c.Intent.EqualVT(r.Intent) && alike && (c.reply.refused() || !effect.in(committed) || r.Follows != nil && r.Follows.How != amend || m.unfounded(effect))
 		})
 	})
 }

@@ -70,7 +70,7 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	case claimOverlaps:
 		return x.refuse(v1.Reason_REASON_CONFLICT, v.others, "the slot overlaps one that is held: %v", v.others[0])
 	case claimDrifts:
-		return x.refuse(v1.Reason_REASON_DRIFT, v.others, "%v%s", v.others[0], driftAdvice)
+		return x.refuse(v1.Reason_REASON_DRIFT, v.others, "%v%s%s", v.others[0], driftAdvice, x.adviceOnLoops(r, v))
 	case claimOwesBooking:
 		return x.refuse(v1.Reason_REASON_DRIFT, v.others, "%v%s, before you pay for it or build on it", v.others[0], driftAdvice)
 	case claimNeedReplaced:

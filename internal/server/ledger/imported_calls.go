@@ -59,7 +59,7 @@ func (x *call) releasesOwnHold(sale *claim, r *v1.ImportRequest) bool {
 
 // bookImportedChange is for an import that takes away its step's own effect, while its attempt is live.
 func (x *call) bookImportedChange(s *step, c, base *claim) {
-	if s.entry(base.at) == nil || x.graph.amendedBy(base.at) != 0 || !s.book.isOpen() {
+	if s.entry(base.at) == nil || x.graph.amendedBy(base.at) != 0 || !x.takesCalls(s) {
 		return
 	}
 	if !slices.ContainsFunc(s.book.all(), func(b *bookedCall) bool { return b.part == base.at }) {

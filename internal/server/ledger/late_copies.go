@@ -23,7 +23,9 @@ const maxRefusalsNoted = 10_000
 // noteRefusal is for a verdict after which the caller may give its call up.
 func (x *call) noteRefusal(r *v1.ClaimRequest, v *claimVerdict) {
 	answered := v.ruling == claimGranted || v.ruling == claimExists || v.ruling == claimRepeated || v.ruling == claimFenced
-	if answered || x.waitable || x.lingers || r.Seq == 0 || r.Dry != nil || v.step.hasRefused(r) {
+	// After a refusal that may pass, any other client asks again with the very same request.
+	mayComeAgain := x.waitable && (!r.RaisesSeq || x.mayBeParked || x.env.Level < wire.StatedLevel) || x.lingers || x.asks != nil
+	if answered || mayComeAgain || r.Seq == 0 || r.Dry != nil || v.step.hasRefused(r) {
 		return
 	}
 	if first, _ := v.step.findSeq(refusalsOf(0)); len(v.step.seqs)-first < maxRefusalsNoted {

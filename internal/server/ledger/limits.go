@@ -14,8 +14,9 @@ const (
 	MaxGroupClaims    = 100
 	MaxTurnCalls      = 256
 	MaxRequires       = 1_000
-	MaxCallOutcomes   = 2_000
-	MaxAmendments     = 100 // Of one effect.
+	MaxFinishCalls    = 50_000
+	MaxCallOutcomes   = 2_000 // That a step's turns leave undone.
+	MaxAmendments     = 100   // Of one effect.
 	MaxBudgets        = 1_000
 	MaxFindings       = 1_000
 	MaxWorkingChores  = 10_000

@@ -116,8 +116,8 @@ func (t rulebook) changerOf(c *claim) string {
 
 // refuseStale shows what has changed and what stands now, and gives the view of a caller who has read that.
 func (x *call) refuseStale(s *step, o *objection) *v1.Result {
-	result := x.refuse(v1.Reason_REASON_STALE, o.claims, "%s/%s counts on or needs an effect that has changed since it last looked: %v",
-		x.key.Name, s.name, o.claims[0])
+	result := x.refuse(v1.Reason_REASON_STALE, o.claims, "%s/%s counts on or needs an effect that has changed since it last looked: %v%s",
+		x.key.Name, s.name, o.claims[0], x.adviceOnUndoing(s))
 	standing := x.standingInPlaceOf(slices.DeleteFunc(slices.Clone(o.claims), (*claim).stands))
 	shown := append(o.shown, s.began)
 	for _, c := range standing {

@@ -99,7 +99,7 @@ func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && asksForPa
 // long as it can be held, which lets a parallel call for the owed booking be judged first. An answer from an account would start that time again.
 func (t rulebook) lingersAsCharge(r *v1.ClaimRequest) bool {
 	unclear := r.Amount > 0 && r.Terms.GetPurpose() == unstated && r.Intent.Span == nil
-	canBeHeld := t.env.MayLinger && r.Dry == nil && r.Turn == nil && len(r.Accounts) == 0 && !r.Exclusive && !amends(r)
+	canBeHeld := t.env.MayLinger && r.Dry == nil && r.Turn == nil && len(r.Accounts) == 0 && !r.Exclusive && !amends(r) && !r.InLoop
 	return unclear && canBeHeld && r.Strict
 }
 

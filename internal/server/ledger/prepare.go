@@ -47,7 +47,7 @@ func (c *checker) finish(r *v1.FinishRequest) {
 	c.payload("result", r.GetResult())
 	c.view("seen", r.GetSeen())
 	c.requires(r.GetRequires())
-	each(c, "calls", r.GetCalls(), MaxCallOutcomes, c.callOutcome)
+	each(c, "calls", r.GetCalls(), MaxFinishCalls, c.callOutcome)
 	c.decisions(r.GetDecisions())
 }
 
@@ -86,6 +86,9 @@ func (c *checker) resolve(r *v1.ResolveRequest) {
 	c.needs("rebase.needs", r.GetRebase().GetNeeds())
 	if r.GetRebase() != nil && r.Resolution != v1.Resolution_RESOLUTION_ADOPT {
 		c.fail("rebase", "goes only with ADOPT")
+	}
+	if r.GetRollback() && !cancels(r) {
+		c.fail("rollback", "goes only with CANCEL")
 	}
 }
 
@@ -155,6 +158,12 @@ func (c *checker) call(r *v1.ClaimRequest) {
 	c.payload("request", r.GetRequest())
 	c.text("budget", r.GetBudget(), MaxNameBytes)
 	c.claimTerms(r)
+	if c.ok() && r.InLoop && r.Intent.Subject == "" {
+		c.fail("in_loop", "needs an intent with a subject, which names the loop's item")
+	}
+	if r.GetRollback() && r.Terms.GetPurpose() != purposeRelease {
+		c.fail("rollback", "goes only with a cancel or a release; to roll a charge back, cancel it with rollback")
+	}
 	if len(r.GetAccounts()) > 0 || r.GetExclusive() {
 		r.Accounts = c.accounts(r.Accounts, r.Exclusive, r.Intent)
 	}

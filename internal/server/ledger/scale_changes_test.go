@@ -18,7 +18,7 @@ var changeShapes = []shape{
 		}
 		churn := m.start("churn", 0)
 		for i := range n {
-			m.cancel(churn, m.book(guestClaim(churn, "table", i)))
+			m.cancel(churn, m.book(guestClaim(churn, "table", i)), i)
 		}
 		return func(i int) {
 			m.book(guestClaim(attempts[i], "car", i))
@@ -29,7 +29,7 @@ var changeShapes = []shape{
 	{"the retry of a step with many cancels", []int{10_000, 100_000}, func(m *meter, n int) func(int) {
 		first := m.start("churn", 0)
 		for i := range n {
-			m.cancel(first, m.book(nightClaim(first, i)))
+			m.cancel(first, m.book(nightClaim(first, i)), i)
 		}
 		retry := m.begin(first.Step, "retry").Attempt
 		return func(i int) { m.book(nightClaim(retry, n+i)) }
@@ -51,7 +51,7 @@ var changeShapes = []shape{
 		m.book(stay)
 		payer, churn := m.start("payer", 0), m.start("churn", 0)
 		for i := range n {
-			m.cancel(churn, m.book(nightClaim(churn, i)))
+			m.cancel(churn, m.book(nightClaim(churn, i)), i)
 		}
 		return func(i int) {
 			charge := guestClaim(payer, "charge", i)
@@ -86,8 +86,9 @@ func nightClaim(a *v1.Attempt, night int) *v1.ClaimRequest {
 	return &v1.ClaimRequest{Attempt: a, ClaimId: fmt.Sprint("night ", night), Provider: "p", Intent: intent}
 }
 
-func (m *meter) cancel(a *v1.Attempt, token string) {
-	m.expect(&v1.ResolveRequest{Attempt: a, Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL}, "UNRESOLVED")
+// cancel is for a step's nth booking. Once these have filled its call book, only a rollback may undo one.
+func (m *meter) cancel(a *v1.Attempt, token string, nth int) {
+	m.expect(&v1.ResolveRequest{Attempt: a, Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL, Rollback: 2*nth >= ledger.MaxBookedCalls}, "UNRESOLVED")
 	m.expect(settlement(token, v1.Outcome_OUTCOME_CANCELLED), "ok")
 }
 

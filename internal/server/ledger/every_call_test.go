@@ -1,0 +1,170 @@
+package ledger_test
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A move is one call of a program in the exhaustive check.
+type move struct {
+	name          string // In transcripts.
+	kind, subject string
+	span          *v1.Span
+	what          string // Its request. A provider declines one that begins with "no-", until it relents.
+	purpose       v1.Purpose
+	amount        int64
+	ifDiffers     v1.IfDiffers
+
+	priced   bool  // Its amount is that of the rooms.
+	onLoss   bool  // It is cancelled once a room that it needs has changed.
+	cancels  bool  // It cancels what the attempt last got of its kind.
+	inLoop   bool  // It states that.
+	reworded bool  // Each attempt has another request.
+	rollback bool  // It states that.
+	orElse   *move // The call that is made if this one fails.
+}
+
+func (m *move) String() string { return m.name }
+
+func (m *move) opensSale() bool {
+	return !slices.Contains([]v1.Purpose{v1.Purpose_PURPOSE_CAPTURE, v1.Purpose_PURPOSE_RELEASE, v1.Purpose_PURPOSE_ADD, v1.Purpose_PURPOSE_REFUND}, m.purpose)
+}
+
+// slot is the same for two moves if their intents are.
+func (m *move) slot() moveSlot { return moveSlot{m.kind, m.subject, m.span.GetFrom()} }
+
+type moveSlot struct {
+	kind, subject string
+	from          int64
+}
+
+// parseMove reads "KIND cancel", or "KIND PURPOSE REQUEST AMOUNT IF_DIFFERS [on-loss]".
+func parseMove(line string) *move {
+	w := strings.Fields(line)
+	if w[1] == "cancel" {
+		return &move{name: "cancel " + w[0], kind: w[0], cancels: true}
+	}
+	m := &move{
+		name: w[2] + when(w[4] != "refuse", "/%s", strings.Join(w[4:], "/")), kind: w[0], what: w[2], priced: w[3] == "total", onLoss: len(w) > 5,
+		purpose:   v1.Purpose(v1.Purpose_value["PURPOSE_"+strings.ToUpper(w[1])]),
+		ifDiffers: v1.IfDiffers(v1.IfDiffers_value["IF_DIFFERS_"+strings.ToUpper(w[4])]),
+	}
+	m.amount, _ = strconv.ParseInt(w[3], 10, 64)
+	return m
+}
+
+func parseMoves(lines ...string) (moves []*move) {
+	for _, line := range lines {
+		moves = append(moves, parseMove(line))
+	}
+	return moves
+}
+
+// saleMoves are the calls that programs are made of. A new bug in the rules gets a line here, or a failure, before it gets a fix.
+var saleMoves = parseMoves(
+	"room book ritz 300 replace",
+	"payment charge visa total replace",
+
+	"room book ritz 300 keep_or_swap",
+	"room book savoy 450 replace",
+	"room book savoy 450 swap",
+	"room book savoy 450 keep",
+	"room book savoy 450 refuse",
+	"room book no-suite 900 replace",
+	"room book no-suite 900 swap",
+	"room add night 100 refuse",
+	"room add no-night 100 refuse",
+	"room cancel",
+
+	"payment charge visa total keep_or_swap",
+	"payment charge amex total swap",
+	"payment charge amex total replace on-loss",
+	"payment charge no-diners total replace",
+	"payment charge no-diners total swap",
+	"payment hold hold 900 replace",
+	"payment capture capture total refuse",
+	"payment release release 0 refuse",
+	"payment refund refund 20 refuse",
+	"payment refund no-refund 30 refuse",
+	"payment add tip 7 refuse",
+	"payment cancel",
+
+	"car book car 50 refuse",
+	"car book no-van 80 refuse",
+)
+
+// pasts are what a finished step has done before: nothing, a room, or a paid room.
+var pasts = [][]*move{nil, saleMoves[:1], saleMoves[:2]}
+
+// salePrograms returns every program of so many calls. One cancels only a kind that it has asked for.
+func salePrograms(calls int) (all [][]*move) {
+	if calls == 0 {
+		return [][]*move{nil}
+	}
+	for _, start := range salePrograms(calls - 1) {
+		for _, m := range saleMoves {
+			if !m.cancels || slices.ContainsFunc(start, func(earlier *move) bool { return earlier.kind == m.kind && !earlier.cancels }) {
+				all = append(all, append(slices.Clip(start), m))
+			}
+		}
+	}
+	return all
+}
+
+// A loopStyle is how a program mails the items of a list.
+type loopStyle struct {
+	stated   bool
+	reworded bool // A model words each mail anew, so the calls keep what stands.
+	byDate   bool // The items have one subject, and differ in their spans.
+}
+
+var loopStyles = []loopStyle{{}, {reworded: true}, {byDate: true}, {stated: true}, {stated: true, reworded: true}, {stated: true, byDate: true}}
+
+func (style loopStyle) item(n int, declined bool) *move {
+	name := when(declined, "no-") + "mail" + strconv.Itoa(n)
+	m := &move{name: name, kind: "mail", subject: "user" + strconv.Itoa(n), what: name, inLoop: style.stated, ifDiffers: v1.IfDiffers_IF_DIFFERS_REFUSE}
+	if style.reworded {
+		m.reworded, m.ifDiffers = true, v1.IfDiffers_IF_DIFFERS_KEEP
+	}
+	if style.byDate {
+		m.subject, m.span = "ann", &v1.Span{From: int64(n), To: int64(n + 1)}
+	}
+	return m
+}
+
+// lists returns the loops over so many items, with every choice of those that are declined.
+func (style loopStyle) lists(items int) (all [][]*move) {
+	for declines := range 1 << items {
+		var list []*move
+		for n := range items {
+			list = append(list, style.item(n, declines>>n&1 != 0))
+		}
+		all = append(all, list)
+	}
+	return all
+}
+
+// laterLists returns what a retry may read in a list's place: the same, or that with an item fewer, more or exchanged.
+func (style loopStyle) laterLists(list []*move) [][]*move {
+	all := [][]*move{list}
+	for i := range len(list) + 1 {
+		all = append(all, slices.Insert(slices.Clone(list), i, style.item(len(list), false)))
+		if i < len(list) {
+			all = append(all, slices.Delete(slices.Clone(list), i, i+1), slices.Replace(slices.Clone(list), i, i+1, style.item(len(list), false)))
+		}
+	}
+	return all
+}
+
+// seatFallback asks for seat 12A, or else for 14C. Its subjects make it look like a loop.
+func seatFallback(kind string) *move {
+	seat := func(what string) *move {
+		return &move{name: what, kind: kind, subject: strings.TrimPrefix(what, "no-"), what: what, ifDiffers: v1.IfDiffers_IF_DIFFERS_REFUSE}
+	}
+	first := seat("no-12a")
+	first.orElse = seat("14c")
+	return first
+}

@@ -1,0 +1,194 @@
+package ledger_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// In these parts of the exhaustive check, the world changes between a failed attempt and its retry.
+
+// standings is a set of the books with which a run may end.
+type standings [][]standingSale
+
+func (all standings) has(w *world) bool {
+	now := w.standing()
+	return slices.ContainsFunc(all, func(one []standingSale) bool { return slices.Equal(one, now) })
+}
+
+// judgeAmong holds a run that may be refused to the truth, and to some books. Others are safe only if a person is told.
+func judgeAmong(last *worker, allowed standings) outcome {
+	switch o := refusedOrTrue(last); {
+	case o.class != right || !last.finished() || allowed.has(last.world):
+		return o
+	case last.listed():
+		return outcome{safe, "other sales or sums stand, and it is listed"}
+	}
+	return last.wrong("no run without a failure leaves these sales and sums")
+}
+
+// relentedStandings are the books of the runs with no failure, in which the providers relent for any of the calls.
+func (s story) relentedStandings() (all standings) {
+	for relenting := range 1 << len(s.program) {
+		a := &worker{world: s.begin()}
+		a.relents = func(*move) bool { return relenting>>a.at&1 != 0 }
+		all = append(all, a.run("s", s.program).standing())
+	}
+	return all
+}
+
+// The providers now carry out what they declined. The step must end as a run could have in which they relented for some of its calls.
+func TestExhaustiveRetryAfterAProviderRelentsEndsAsSomeCalmRun(t *testing.T) {
+	eachStory(t, *everyCalls, func(s story, calm *worker, found *tally) {
+		if !slices.ContainsFunc(s.program, calm.declines) {
+			return
+		}
+		allowed := s.relentedStandings()
+		for _, f := range calm.ways {
+			w := s.begin()
+			s.failAt(w, f)
+			w.relents = func(*move) bool { return true }
+			_, last := s.retry(w)
+			if o := judgeTruth(last); o.class != right {
+				found.add(o, w)
+			} else {
+				found.add(judgeAmong(last, allowed), w)
+			}
+		}
+	})
+}
+
+// Another step makes any one call, and finishes. The step must end as a run could have in which that call came between two of its own.
+// The programs have one call fewer than in the other tests.
+func TestExhaustiveRetryAfterARivalEndsAsSomeCalmRun(t *testing.T) {
+	eachStory(t, *everyCalls-1, func(s story, calm *worker, found *tally) {
+		for _, rival := range salePrograms(1) {
+			var allowed standings
+			for at := range len(s.program) + 1 {
+				a := &worker{world: s.begin(), between: func(a *worker) {
+					if a.at == at {
+						a.attempt("rival", rival, failure{})
+					}
+				}}
+				allowed = append(allowed, a.run("s", s.program).standing())
+			}
+			rivalFirst := s.begin()
+			rivalFirst.attempt("rival", rival, failure{})
+			allowed = append(allowed, s.failAt(rivalFirst, failure{}).standing(), calm.standing()) // The rival may be refused.
+			for _, f := range calm.ways {
+				w := s.begin()
+				s.failAt(w, f)
+				w.attempt("rival", rival, failure{})
+				_, last := s.retry(w)
+				found.add(judgeAmong(last, allowed), w)
+			}
+		}
+	})
+}
+
+// The providers' webhooks confirm every call before a check is answered, and again before each of the retry's calls. That changes nothing.
+func TestExhaustiveRetryAmongLateConfirmationsEndsAsIfNothingHadFailed(t *testing.T) {
+	eachStory(t, *everyCalls, func(s story, calm *worker, found *tally) {
+		confirmAll := func(a *worker) {
+			for _, sale := range a.sales {
+				a.report(sale.token, v1.Report_REPORT_CONFIRMED)
+			}
+		}
+		for _, f := range calm.ways {
+			w := s.begin()
+			confirmAll(w.attempt("s", s.program, f))
+			w.answerChecks()
+			last := (&worker{world: w, between: confirmAll}).run("s", s.program)
+			o := judgeTruth(last)
+			if o.class == right && !slices.Equal(w.sortedCalls(), calm.sortedCalls()) {
+				o = w.wrong("the providers get other calls")
+			}
+			found.add(o, w)
+		}
+	})
+}
+
+// A provider ends one sale of its own accord, and reports that before any one of the retry's calls, or its Finish.
+func TestExhaustiveRetryThatLosesASaleIsToldTheTruth(t *testing.T) {
+	eachStory(t, *everyCalls, func(s story, calm *worker, found *tally) {
+		for lost := range calm.sales {
+			for at := range len(s.program) + 1 {
+				w := s.begin()
+				s.failAt(w, failure{len(s.program), dies})
+				sale := w.sales[lost]
+				if !sale.stands || len(sale.followUps) > 0 { // A report about a sale of several calls may mean only one of them.
+					break
+				}
+				last := (&worker{world: w, between: func(a *worker) {
+					if a.at == at {
+						sale.stands, sale.paid = false, 0
+						w.note(sale.what + " ends")
+						w.report(sale.token, v1.Report_REPORT_ENDED)
+					}
+				}}).run("s", s.program)
+				found.add(refusedOrTrue(last), w)
+			}
+		}
+	})
+}
+
+// An attempt gives up after any call, and undoes what it has made, newest first. It may die half way. The providers then relent.
+// If it has stated its rollback, its retry must finish at once. If not, the retry may also be refused, with advice that names the option.
+func TestExhaustiveRetryAfterARollbackStartsAnewOrIsToldToStateIt(t *testing.T) {
+	eachStory(t, *everyCalls, func(s story, _ *worker, found *tally) {
+		for calls := 1; calls <= len(s.program); calls++ {
+			for _, stated := range []bool{true, false} {
+				undoing := s.undoing(calls, stated)
+				for n := range undoing {
+					w := s.begin()
+					program := slices.Concat(s.program[:calls], undoing[:n+1])
+					if n+1 < len(undoing) {
+						w.attempt("s", program, failure{len(program), dies})
+					} else {
+						w.attempt("s", program, failure{len(program), raises})
+					}
+					w.relents = func(*move) bool { return true }
+					found.add(s.judgeAfterRollback(w, stated, n+1 == len(undoing)), w)
+				}
+			}
+		}
+	})
+}
+
+// undoing returns the calls that undo the sales which a program's first calls have opened.
+func (s story) undoing(calls int, stated bool) (moves []*move) {
+	a := s.begin().attempt("s", s.program[:calls], failure{})
+	for _, sale := range slices.Backward(a.sales) {
+		if sale.step != "s" || !sale.stands || a.believes[sale.slot()] == "" {
+			continue
+		}
+		m := parseMove(sale.kind + " cancel")
+		if sale.purpose == v1.Purpose_PURPOSE_HOLD && len(sale.followUps) == 0 {
+			m = parseMove("payment release release 0 refuse")
+		}
+		m.name, m.rollback = m.name+when(stated, "/rollback"), stated
+		moves = append(moves, m)
+	}
+	return moves
+}
+
+func (s story) judgeAfterRollback(w *world, stated, isWhole bool) outcome {
+	retries, last := s.retry(w)
+	o := judgeTruth(last)
+	namesOption := func(e *v1.Error) bool { return strings.Contains(e.Message, "rollback") }
+	switch {
+	case o.class != right && o.class != safe:
+		return o
+	case o.class == right && len(retries) == 1 && stated && isWhole && s.past == nil && !s.relentedStandings().has(w):
+		return w.wrong("no run without a failure leaves these sales and sums")
+	case o.class == right && len(retries) == 1:
+		return o
+	case stated:
+		return outcome{safe, "a stated rollback's retry is refused"}
+	case !slices.ContainsFunc(retries[0].refusals, namesOption):
+		return outcome{safe, "an unstated rollback's retry is refused, and the option is not named"}
+	}
+	return outcome{right, "it is told to state its rollback"}
+}

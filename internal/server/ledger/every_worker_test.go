@@ -1,0 +1,321 @@
+package ledger_test
+
+import (
+	"cmp"
+	"strconv"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A failure is the call at which an attempt ends, and how. The zero one never comes.
+type failure struct {
+	at  int
+	how ending
+}
+
+type ending string
+
+const (
+	dies          ending = "dies"   // Before the call, or before the Finish.
+	raises        ending = "raises" // The same, but it releases its step.
+	diesMakingWay ending = "dies once its replacement has cancelled the old effect"
+	diesUnsent    ending = "dies before its provider hears of the call"
+	diesUnheard   ending = "dies before the ledger hears that the provider has acted"
+
+	givesUp  ending = "gives up" // It has met a refusal that no program catches.
+	finishes ending = "finishes"
+)
+
+// An answer is what a call has told its caller.
+type answer struct {
+	word   string // "got", "kept", "declined", "cancelled", or a refusal's reason.
+	what   string
+	amount int64
+}
+
+func (a answer) String() string {
+	return a.word + when(a.what != "", " %s", a.what) + when(a.amount != 0, " %d", a.amount)
+}
+
+// A worker runs one attempt as an SDK would. Its program catches declines and the refusals DIFFERS, CONFLICT and UNMET, and goes on.
+type worker struct {
+	*world
+	ref     *v1.Attempt
+	failure failure
+	at      int // The call under way.
+
+	// With strict it catches DRIFT too, and tells its Finish how each call has ended. Otherwise it allows calls to stay undone.
+	strict   bool
+	outcomes []*v1.CallOutcome
+	between  func(*worker) // It runs before each call and the Finish, and may be nil.
+
+	ended        ending
+	ways         []failure // Those in which it could have failed.
+	told         []answer
+	refusals     []*v1.Error
+	believes     map[moveSlot]string // The token of its last answer.
+	added        map[moveSlot]bool   // It was told that the sale has had an addition.
+	lostAddition bool
+}
+
+func (w *world) attempt(step string, program []*move, f failure) *worker {
+	return (&worker{world: w, failure: f}).run(step, program)
+}
+
+func (a *worker) finished() bool { return a.ended == finishes }
+
+func (a *worker) run(step string, program []*move) *worker {
+	a.believes, a.added = map[moveSlot]string{}, map[moveSlot]bool{}
+	if a.begin(step); a.ended != "" {
+		return a
+	}
+	for a.at = 0; a.ended == ""; a.at++ {
+		if a.between != nil {
+			a.between(a)
+		}
+		switch {
+		case a.ended != "", a.at > 0 && (a.failsHere(dies) || a.failsHere(raises)):
+		case a.at < len(program):
+			a.perform(program[a.at])
+		default:
+			a.finish()
+		}
+	}
+	a.end()
+	return a
+}
+
+func (a *worker) begin(step string) {
+	result := a.ask(&v1.BeginRequest{Task: key.Name, Step: step, AttemptId: strconv.FormatUint(a.nextSeq(), 10), Takeover: true})
+	if a.ref = result.GetBegin().GetAttempt(); a.ref == nil {
+		a.ended = givesUp
+		a.note("Begin is " + verdict(result))
+		return
+	}
+	for _, c := range result.GetBegin().Inherited {
+		if in(c, "FOUND") {
+			a.ask(&v1.ResolveRequest{Attempt: a.ref, Token: c.Token, Resolution: v1.Resolution_RESOLUTION_ADOPT, Provisional: true})
+		}
+	}
+}
+
+func (a *worker) failsHere(how ending) bool {
+	here := failure{a.at, how}
+	if a.ways = append(a.ways, here); a.failure == here {
+		a.ended = how
+	}
+	return a.ended != ""
+}
+
+func (a *worker) finish() {
+	a.ended = finishes
+	if result := a.ask(&v1.FinishRequest{Attempt: a.ref, LeaveUnfounded: true, Calls: a.outcomes}); result.GetError() != nil {
+		a.ended, a.refusals = givesUp, append(a.refusals, result.GetError())
+		a.note("Finish is " + verdict(result))
+	}
+}
+
+func (a *worker) end() {
+	switch a.note(a.ended); a.ended {
+	case finishes:
+		return
+	case raises, givesUp:
+		a.ask(&v1.ReleaseRequest{Attempt: a.ref})
+	default:
+		a.expire(a.ref)
+	}
+	if *everyReopen {
+		a.reopen()
+	}
+}
+
+func (a *worker) perform(m *move) {
+	var told answer
+	if m.cancels {
+		told = a.cancel(m)
+	} else {
+		told = a.call(m)
+	}
+	if a.log = append(a.log, logLine{m, told}); a.ended != "" {
+		return
+	}
+	if a.told = append(a.told, told); m.orElse != nil && told.word != "got" {
+		a.perform(m.orElse)
+	}
+}
+
+func (a *worker) cancel(m *move) answer {
+	token := a.believes[m.slot()]
+	if token == "" {
+		return answer{word: "has nothing to cancel"}
+	}
+	r := &v1.ResolveRequest{Attempt: a.ref, Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL, Seq: a.nextSeq(), Rollback: m.rollback}
+	result := a.ask(r)
+	if result.GetError().GetRefusal().GetMayPass() {
+		result = a.ask(r)
+	}
+	if result.GetError() != nil {
+		return a.refused(m, result)
+	}
+	a.forget(m)
+	return answer{word: "cancelled"}
+}
+
+func (a *worker) call(m *move) answer {
+	r := a.requestFor(m)
+	result := a.claim(m, r)
+	if a.ended != "" {
+		return answer{}
+	}
+	if result.GetError() != nil {
+		return a.refused(m, result)
+	}
+	got := result.GetClaim()
+	c := got.Claim
+	switch {
+	case !got.Granted:
+		if !got.Differs && string(c.Request) != string(r.Request) && m.purpose != v1.Purpose_PURPOSE_RELEASE {
+			a.lie = cmp.Or(a.lie, "a call is handed another's effect")
+		}
+	case a.failsHere(diesUnsent):
+		return answer{}
+	case a.declines(m):
+		if got.Cancelled != nil {
+			a.forget(m)
+		}
+		a.ask(&v1.FailRequest{Attempt: a.ref, Token: c.Token, Declined: true})
+		a.failed(m)
+		return answer{word: "declined"}
+	default:
+		if a.carryOut(a.ref.Step, m, c); a.failsHere(diesUnheard) {
+			return answer{}
+		}
+		a.ask(&v1.CommitRequest{Attempt: a.ref, Token: c.Token})
+	}
+	if a.believe(m, got); got.Differs {
+		a.failed(m, c)
+		a.record(&v1.CallOutcome{End: v1.CallEnd_CALL_END_KEPT, Token: c.Token})
+		return answer{word: "kept", what: a.made[c.Token].what}
+	}
+	a.record(&v1.CallOutcome{End: v1.CallEnd_CALL_END_OBTAINED, Token: c.Token, Intent: r.Intent, Granted: got.Granted})
+	return answer{word: "got", amount: c.Part.GetAmount()}
+}
+
+func (m *move) intent() *v1.Intent { return &v1.Intent{Kind: m.kind, Subject: m.subject, Span: m.span} }
+
+func (a *worker) requestFor(m *move) *v1.ClaimRequest {
+	r := &v1.ClaimRequest{
+		Attempt: a.ref, ClaimId: strconv.FormatUint(a.nextSeq(), 10), Intent: m.intent(), Provider: "p", Request: []byte(m.what), Amount: m.amount,
+		IfDiffers: m.ifDiffers, CancelOnLoss: m.onLoss, InLoop: m.inLoop, Rollback: m.rollback, RaisesSeq: true, WorkerTimeMs: a.nowMs, StandsAlone: a.standsAlone,
+	}
+	if m.purpose != v1.Purpose_PURPOSE_UNSPECIFIED {
+		r.Terms = &v1.Terms{Purpose: m.purpose, Currency: "usd"}
+	}
+	if m.purpose == v1.Purpose_PURPOSE_ADD || m.purpose == v1.Purpose_PURPOSE_REFUND {
+		r.Terms.Key = m.what
+	}
+	if m.priced {
+		r.Needs = []*v1.Need{{Intent: &v1.Intent{Kind: "room"}}}
+	}
+	if m.reworded {
+		r.Request = strconv.AppendUint(r.Request, a.ref.Epoch, 10)
+	}
+	return r
+}
+
+// claim prices a call, and asks again for as long as an SDK would.
+func (a *worker) claim(m *move, r *v1.ClaimRequest) (result *v1.Result) {
+	send := func() *v1.Result {
+		r.Seq = a.nextSeq()
+		return a.ask(r.CloneVT())
+	}
+	for range 3 {
+		if m.priced {
+			if result = a.price(r); result.GetError() != nil {
+				return result
+			}
+		}
+		if result = send(); verdict(result) == "UNRESOLVED" {
+			if a.failsHere(diesMakingWay) {
+				return nil
+			}
+			result = send()
+		}
+		if verdict(result) != "STALE" || !result.GetError().Refusal.MayPass {
+			break
+		}
+	}
+	return result
+}
+
+func (a *worker) price(r *v1.ClaimRequest) *v1.Result {
+	r.Amount, r.PricedOn = 0, nil
+	look := r.CloneVT()
+	look.ClaimId, look.Seq, look.Request, look.Dry = "pricing", a.nextSeq(), nil, &v1.DryRun{NeedsOnly: true}
+	result := a.ask(look)
+	for _, need := range result.GetClaim().GetNeeds() {
+		r.Amount, r.PricedOn = r.Amount+need.Amount, append(r.PricedOn, &v1.Priced{Token: need.Token, Amount: need.Amount})
+	}
+	return result
+}
+
+func (a *worker) refused(m *move, result *v1.Result) answer {
+	refusal, reason := result.GetError().GetRefusal(), verdict(result)
+	if a.refusals = append(a.refusals, result.GetError()); refusal.GetCancelled() != nil {
+		a.forget(m)
+	}
+	a.failed(m, refusal.GetClaims()...)
+	switch {
+	case refusal.GetDeclined():
+		return answer{word: "declined"}
+	case refusal == nil:
+		reason, a.ended = result.GetError().Message, givesUp
+	case reason != "DIFFERS" && reason != "CONFLICT" && reason != "UNMET" && (reason != "DRIFT" || !a.strict):
+		a.ended = givesUp
+	}
+	return answer{word: reason}
+}
+
+// failed leaves out a first choice, which its program allows to stay undone.
+func (a *worker) failed(m *move, inTheWay ...*v1.Claim) {
+	if !a.strict || m.orElse != nil {
+		return
+	}
+	failed := &v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: m.intent()}
+	for _, c := range inTheWay {
+		failed.InTheWay = append(failed.InTheWay, c.Token)
+	}
+	a.outcomes = append(a.outcomes, failed)
+}
+
+// record is for a success, which counts from the first failure on.
+func (a *worker) record(success *v1.CallOutcome) {
+	if len(a.outcomes) > 0 {
+		a.outcomes = append(a.outcomes, success)
+	}
+}
+
+func (a *worker) forget(m *move) {
+	delete(a.believes, m.slot())
+	delete(a.added, m.slot())
+}
+
+func (a *worker) believe(m *move, got *v1.ClaimResponse) {
+	slot := m.slot()
+	before, now := a.made[a.believes[slot]], a.made[got.Claim.Token]
+	switch {
+	case m.purpose == v1.Purpose_PURPOSE_REFUND: // It stays true whatever becomes of its sale.
+		return
+	case m.purpose == v1.Purpose_PURPOSE_RELEASE:
+		a.forget(m)
+		return
+	case m.purpose == v1.Purpose_PURPOSE_ADD:
+		a.added[slot] = true
+	case before == now:
+	case before != nil && m.kind == "room" && before.what == m.what && a.added[slot] && !got.Differs:
+		a.lostAddition = true // It asked again for the room that it had been told of, with a night.
+	default:
+		delete(a.added, slot)
+	}
+	a.believes[slot] = got.Claim.Token
+}
