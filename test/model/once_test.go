@@ -3,6 +3,9 @@ package model
 import (
 	"maps"
 	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // Rule 3: repeats, if_differs and successions.
