@@ -23,7 +23,7 @@ async function timeRun(adapted: boolean, calls: Call[]): Promise<{ turn: number;
     () => (times.push(performance.now()), calls),
     () => (times.push(performance.now()), "done"),
   );
-  const step = { task: randomUUID(), step: "bench" };
+  const step = { task: randomUUID(), step: "bench", requires: [] };
   const options = { model, tools, prompt: "go", stopWhen: ai.isStepCount(2) };
   const start = performance.now();
   await (adapted ? generateText(ledger, step, options) : ledger.run(step, async () => (await ai.generateText(options)).text));

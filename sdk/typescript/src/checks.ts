@@ -5,8 +5,8 @@ import type { Grant, Order } from "./effect.js";
 import { EndedAtProvider, invalid, Throttled } from "./errors.js";
 import { orderOf, toBeAwaited } from "./grant.js";
 import { integer } from "./inputs.js";
-import { type Accepted, Confirmed, unwrap } from "./pending.js";
-import { bareRecords, type CheckFinding, type Chore, kindsOfChecks, type ProviderKind } from "./provider.js";
+import { type Accepted, unwrap } from "./pending.js";
+import { type CheckFinding, type Chore, kindsOfChecks, type ProviderKind } from "./provider.js";
 import { within } from "./signals.js";
 
 type Check<Request, Receipt> = (claim: Claim<Request>, signal: AbortSignal) => Promise<CheckFinding<Receipt>>;
@@ -17,9 +17,7 @@ function ofKind<Request, Receipt>(kind: ProviderKind | undefined, check: Check<R
 }
 
 function exists<Receipt>(record: Accepted<Receipt>): CheckFinding<Receipt> {
-  const finding = { outcome: "exists" as const, ...unwrap(record) };
-  if (!(record instanceof Confirmed)) bareRecords.add(finding);
-  return finding;
+  return { outcome: "exists", ...unwrap(record) };
 }
 
 function spellsAMiss(answer: unknown): boolean {

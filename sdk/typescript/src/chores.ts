@@ -5,7 +5,7 @@ import { wouldAlter } from "./codec.js";
 import { EndedAtProvider, isCode, messageOf, must, Throttled } from "./errors.js";
 import { type Chore, ChoreKind, Outcome } from "./gen/intentledger/v1/ledger_pb.js";
 import { count, MAX_PAYLOAD, millis, text } from "./inputs.js";
-import { type Finding, kindsOfChecks, type Provider, wireFinding } from "./provider.js";
+import { type Finding, isBare, kindsOfChecks, type Provider, wireFinding } from "./provider.js";
 import { fetchReceipts } from "./receipts.js";
 import { attending, beginBatch, restIfDue } from "./rest.js";
 import { abortable, follow, ignore, lingering, now, sleep, within } from "./signals.js";
@@ -20,6 +20,8 @@ const EXTRA_WAIT_MS = 1_000;
 const UNSET_POLL_MS = 1_000;
 const MAX_WORKING_IDS = 1_000;
 const WARN_EVERY_MS = 1_000;
+
+const STILL_PENDING = "a bare receipt leaves a pending effect pending: return new Confirmed(receipt) once it is final, and new Pending(receipt) until then";
 
 const CHECK_OUTCOMES = ["exists", "barred", "absent", "ended", "unknown", "throttled"] as const;
 const CANCEL_OUTCOMES = ["cancelled", "kept", "ended", "unknown", "throttled"] as const;
@@ -177,10 +179,14 @@ export class ChoreWorker {
       if (!(error instanceof Throttled)) this.#warn(what, error);
       return claims.map((): Finding => ({ outcome: error instanceof Throttled ? "throttled" : "unknown" }));
     });
-    return claims.map(({ task, token }, i) => {
+    return claims.map(({ task, token, pending }, i) => {
       const about = { task, token, choreId: chores[i]?.id ?? "", stampedInFuture: inFuture[i] === true };
       try {
-        return { ...about, ...wireFinding(codec, answers[i], checking ? CHECK_OUTCOMES : CANCEL_OUTCOMES) };
+        const finding = { ...about, ...wireFinding(codec, answers[i], checking ? CHECK_OUTCOMES : CANCEL_OUTCOMES) };
+        if (!isBare(answers[i])) return finding;
+        if (pending) this.#warn(`${what} of ${token}`, STILL_PENDING);
+        // The effect may also have become pending since this chore was handed out.
+        return { ...finding, pending, receiptOnly: true };
       } catch (error) {
         this.#warn(`${what} of ${token}`, error);
         return { ...about, outcome: Outcome.UNKNOWN };

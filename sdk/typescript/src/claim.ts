@@ -89,6 +89,8 @@ export interface Claim<Request = unknown, Receipt = unknown> extends Part {
   readonly follows: { token: string; how: "replace" | "swap" | "amend" } | undefined;
   /** For an amendment or a follow-up: the sale's earlier parts, the original first. A cancel must undo them all. */
   readonly amended: readonly Amended<Receipt>[];
+  /** The idempotency key for a cancel of it. It is equal for the repeats of one cancellation, and new after one has failed. */
+  readonly cancelKey: string;
   /** In a check: the greatest age that the claiming worker's clock, the cluster's and this one's suggest. */
   readonly ageMs?: number;
 }
@@ -124,6 +126,7 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     lineage: claim.lineage || claim.token,
     stoppedStep: claim.stoppedStep,
     summary: claim.summary,
+    cancelKey: `${claim.token}-cancel-${claim.part?.failedCancels ?? 0}`,
     grouped: claim.grouped,
     traceId: claim.traceId,
     follows: claim.follows && { token: claim.follows.token, how: v1.Succession[claim.follows.how].toLowerCase() as "replace" | "swap" | "amend" },

@@ -10,6 +10,7 @@ import type { Slot } from "./plan.js";
 import type { ProviderKind } from "./provider.js";
 import type { Resolver } from "./resolver.js";
 import { abortable, GRACE_MS, ignore, lingering, type Signal, sleep, within } from "./signals.js";
+import { waitingFor, type WaitSpans } from "./tracing.js";
 import { MIN_ROUND_MS, type Wait } from "./wait.js";
 
 type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; seen: string; turn?: TurnRef; startUnread: StartUnread };
@@ -23,6 +24,8 @@ interface Request {
 
 /** A grant, or the committed effect in exactly the slot. */
 export interface Answer {
+  /** What was asked for, with its price. */
+  slot: Slot;
   granted: boolean;
   differs: boolean;
   needsToken: boolean;
@@ -78,7 +81,7 @@ export class Claimer {
     }
     // An earlier copy of the claim may be the one that is granted, and it lacks the newer notes.
     await (this.#unheard.has(amendmentOf(slot)) ? this.journal.flush(flight) : this.journal.makeFit(flight));
-    const [answer] = await this.#claim(flight, [slot], false, kind);
+    const [answer] = await waitingFor(this.life, [], (spans) => this.#claim(flight, [slot], false, kind, spans));
     if (!answer) throw new Error("intentledger: an answer lacks its claim");
     return answer;
   }
@@ -86,30 +89,33 @@ export class Claimer {
   /** Is `claim` for several slots, which are granted together or not at all. */
   async claimAll(flight: Flight, slots: Slot[], kind: ProviderKind | undefined): Promise<Answer[]> {
     await this.journal.flush(flight); // A note would be lost with a member that exists already.
-    return this.#claim(flight, slots, true, kind);
+    return waitingFor(this.life, [], (spans) => this.#claim(flight, slots, true, kind, spans));
   }
 
   /** Waits as a claim would until its needs are met, and returns them. */
   async needsOf(flight: Flight, slot: Slot): Promise<Shown> {
     const request = { ...slot, claimId: randomUUID(), seen: flight.seen, turn: flight.turn, dry: { needsOnly: true } };
-    const { needs, refunded } = await this.dry(flight, (waitMs) => this.life.send("claim", { ...request, waitMs }, flight));
+    const { needs, refunded } = await this.dry(flight, (waitMs) => this.life.send("claim", { ...request, seq: this.resolver.nextSeq(), raisesSeq: true, waitMs }, flight));
     return { needs: needs.map((need) => claimOf(this.life.bridge.codec, need)), refunded: Number(refunded) };
   }
 
   /** Sends a request that takes no slot, and waits or clears the way for it as for a claim. */
-  async dry<T>(signal: Signal, send: (waitMs: number) => Promise<T | LedgerError>): Promise<T> {
+  dry<T>(signal: Signal, send: (waitMs: number) => Promise<T | LedgerError>): Promise<T> {
     const wait = this.life.wait(signal);
-    for (let look = true; ; look = false) {
-      const answer = await send(look ? 0 : wait.next());
-      if (!(answer instanceof LedgerError)) return answer;
-      if (!mayBeCleared(answer)) throw answer;
-      if (await this.clear(wait, answer.claims, false)) continue;
-      if (!answer.mayPass) throw answer;
-      if (!look) await wait.again(answer);
-    }
+    return waitingFor(this.life, [], async (spans) => {
+      for (let look = true; ; look = false) {
+        const answer = await send(look ? 0 : wait.next());
+        if (!(answer instanceof LedgerError)) return answer;
+        if (!mayBeCleared(answer)) throw answer;
+        spans.set(awaitedIn(answer));
+        if (await this.clear(wait, answer.claims, false)) continue;
+        if (!answer.mayPass) throw answer;
+        if (!look) await wait.again(answer);
+      }
+    });
   }
 
-  async #claim(flight: Flight, slots: Slot[], grouped: boolean, kind: ProviderKind | undefined): Promise<Answer[]> {
+  async #claim(flight: Flight, slots: Slot[], grouped: boolean, kind: ProviderKind | undefined, spans: WaitSpans): Promise<Answer[]> {
     const wait = this.life.wait(flight);
     const withNewIds = () => slots.map((slot) => ({ ...slot, claimId: randomUUID(), startUnread: startUnread(kind) }));
     // An id outlives refusals, so that a late copy of a refused request is a mere repeat.
@@ -120,14 +126,14 @@ export class Claimer {
     if (unheard) named = named.map((slot) => ({ ...slot, claimId: unheard }));
     let disowned = this.#disowned.size;
     // What is in the way may be this attempt's own, which no wait would clear.
-    let look = this.resolver.loose;
+    let look = this.resolver.loose || spans.isTraced;
     for (;;) {
       if (disowned !== this.#disowned.size) [named, disowned] = [withNewIds(), this.#disowned.size]; // An id's grant may be among them.
       const decisions = grouped ? [] : this.journal.unsent;
       const members = named.map((slot) => ({ ...slot, decisions, traceId: flight.traceId, seen: flight.seen, turn: flight.turn, guard: flight.guard }));
       const answer = await this.#send({ members, grouped, waitMs: look ? 0 : wait.next() }, flight);
       if (!(answer instanceof LedgerError)) {
-        const answers = answer.map((response, i) => this.#answerOf(response, slots[i]));
+        const answers = answer.map((response, i) => this.#answerOf(response, slots[i] as Slot));
         const tokens = answers.filter(({ granted }) => granted).map(({ claim }) => claim.token);
         if (tokens.length === 0) return answers;
         this.journal.journaled(decisions);
@@ -146,6 +152,7 @@ export class Claimer {
         continue;
       }
       if (!mayBeCleared(answer)) throw answer;
+      spans.set(awaitedIn(answer));
       // The ledger itself waits for the cancellation that a replacement has begun.
       const others = answer.claims.filter(({ token, state }) => state !== "cancelling" || token !== answer.cancelled?.token);
       if ((await this.clear(wait, others, false)) || disowned !== this.#disowned.size) look = true;
@@ -155,11 +162,11 @@ export class Claimer {
     }
   }
 
-  #answerOf({ granted, differs, needsToken, unread, searched, claim, needs, amendedTo, advice }: ClaimResponse, slot: Slot | undefined): Answer {
+  #answerOf({ granted, differs, needsToken, unread, searched, claim, needs, amendedTo, advice }: ClaimResponse, slot: Slot): Answer {
     const { codec } = this.life.bridge;
-    const payloads = { request: slot?.request ?? new Uint8Array(), amended: claim?.amended ?? [] };
+    const payloads = { request: slot.request ?? new Uint8Array(), amended: claim?.amended ?? [] };
     const read = (wire?: WireClaim) => claimOf(codec, wire);
-    return { granted, differs, needsToken, unread, searched, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo) };
+    return { slot, granted, differs, needsToken, unread, searched, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo) };
   }
 
   /**
@@ -188,7 +195,7 @@ export class Claimer {
 
   async #ask({ members, grouped, waitMs }: Request, flight: Flight, signal: Signal): Promise<ClaimResponse[] | LedgerError> {
     const seq = this.resolver.nextSeq();
-    const common = { attempt: this.life.ref, strict: true, seq, standsAlone: this.life.standsAlone, workerTimeMs: BigInt(Math.floor(Date.now())) };
+    const common = { attempt: this.life.ref, strict: true, seq, raisesSeq: true, standsAlone: this.life.standsAlone, workerTimeMs: BigInt(Math.floor(Date.now())) };
     const claims = members.map((member) => ({ ...member, ...common, follows: member.follows && { ...member.follows, seq } }));
     if (grouped) {
       const answer = await this.life.send("claimAll", { claims, waitMs }, signal);
@@ -259,6 +266,10 @@ function amendmentOf(slot: Slot | undefined): string {
 
 function isSettled({ state }: Claim): boolean {
   return state === "committed" || state === "duplicate" || state === "compensated" || state === "amended" || state === "void";
+}
+
+function awaitedIn({ code, mayPass, claims }: LedgerError): readonly Claim[] {
+  return code === "unresolved" || mayPass ? claims : [];
 }
 
 function mayBeCleared(refusal: LedgerError): boolean {

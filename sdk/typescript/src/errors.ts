@@ -58,6 +58,7 @@ interface Details extends ErrorOptions {
   undone?: Undone;
   version?: number;
   approval?: string;
+  key?: string;
   advice?: string;
   mayPass?: boolean;
   view?: string;
@@ -76,6 +77,8 @@ export class LedgerError extends Error {
   readonly version: number | undefined;
   /** Set if the code is `paused`. Once a person has said yes, pass it as the step's `approval`. */
   readonly approval: string | undefined;
+  /** With `paused`: the key of the question that this approval answers. Show it to the person. */
+  readonly key: string | undefined;
   /** The code is `unresolved`, and a claim was still in doubt after the step's whole patience. */
   readonly parked: boolean;
   /** The effect that was cancelled in order to be replaced, before this failure. It is gone. */
@@ -115,6 +118,7 @@ export class LedgerError extends Error {
     this.undone = details.undone;
     this.version = details.version;
     this.approval = details.approval;
+    this.key = details.key;
     this.advice = details.advice;
     this.mayPass = details.mayPass ?? false;
     this.view = details.view;
@@ -155,19 +159,6 @@ const CONTROL_FLOW = ["GraphInterrupt", "NodeInterrupt", "ParentCommand", "Cance
 export function isControlFlow(error: unknown): boolean {
   return error instanceof Error && (CONTROL_FLOW.includes(error.name) || Reflect.get(error, "is_bubble_up") === true);
 }
-
-/** Whether an error, or one of its causes, is a timeout, a broken connection, a garbled reply or a server's failure, after which a request may have arrived. */
-export function isOfTheNetwork(error: unknown, depth = 0): boolean {
-  if (!(error instanceof Error) || error instanceof LedgerError || depth > 10) return false;
-  const names = [error.name, error.constructor.name, Reflect.get(error, "code") as unknown].filter((name) => typeof name === "string");
-  const { status, statusCode, response } = error as { status?: unknown; statusCode?: unknown; response?: { status?: unknown } | null };
-  const isOfServer = [status, statusCode, response?.status].some((code) => typeof code === "number" && code >= 500);
-  const causes: unknown[] = error instanceof AggregateError ? error.errors : [error.cause];
-  return isOfServer || LOST_REPLY.test(names.join()) || SERVER_FAILURE.test(error.message) || causes.some((cause) => isOfTheNetwork(cause, depth + 1));
-}
-
-const LOST_REPLY = /Timeout|Connection|AbortError|SyntaxError|ECONNRESET|ECONNABORTED|ETIMEDOUT|EPIPE|UNREACH|UND_ERR_SOCKET|LENGTH_MISMATCH|PREMATURE_CLOSE|HPE_/;
-const SERVER_FAILURE = /\b((\w+_)?status(_?code)?|http_?code|http(\/[\d.]+)?|code)\W{0,3}5\d\d\b|bad gateway|gateway time|service unavailable|server error|timed out|\b(said|returned|answered|responded|replied|error)( with)?\W{1,3}50[234]\b|\bfail(ed|ure)( with)?\W{1,3}50[234]\W*$|\btimeout\b/i;
 
 export function isCode(value: unknown, ...codes: ErrorCode[]): value is LedgerError {
   return value instanceof LedgerError && codes.includes(value.code);

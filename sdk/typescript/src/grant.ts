@@ -1,7 +1,7 @@
 import type { Claim } from "./claim.js";
 import type { Granted } from "./claimer.js";
 import type { Grant, Order } from "./effect.js";
-import { Declined, invalid, isCode, isOfTheNetwork, LedgerError, must } from "./errors.js";
+import { Declined, invalid, isCode, LedgerError, must } from "./errors.js";
 import { StartUnread } from "./gen/intentledger/v1/ledger_pb.js";
 import { getters } from "./getters.js";
 import { integer } from "./inputs.js";
@@ -59,6 +59,9 @@ export class GrantState {
   readonly #unrecorded = new Map<string, unknown>();
   readonly #kind: ProviderKind | undefined;
   readonly #charged = new Map<string, bigint>();
+  /** The tokens that the call has been given, and those that it was refused because of their prices. */
+  readonly #given = new Set<string>();
+  readonly #withheld = new Set<string>();
   readonly #stop = new Stop();
   #state: "unread" | "read" | "sealed" = "unread";
   #fenceRead = false;
@@ -160,8 +163,8 @@ export class GrantState {
   }
 
   /** Whether a call that threw may have gone out with nothing by which a search could find it. */
-  mayBeUntraceable(thrown: unknown): boolean {
-    return this.#kind === undefined && this.#state === "unread" && (this.life.observed || (!this.#fenceRead && isOfTheNetwork(thrown)));
+  get mayBeUntraceable(): boolean {
+    return this.#kind === undefined && this.#state === "unread" && (this.life.observed || !this.#fenceRead);
   }
 
   /** Whether it is certain that no call was sent. If so, none will be. Only at a provider of a known kind does every call carry the token. */
@@ -176,11 +179,23 @@ export class GrantState {
     if (matters && this.#state !== "read") await (this.#markingUnread ??= this.#mark(false).catch(ignore));
   }
 
-  /** The Commit carries the amount too. This is for a call whose answer is lost. */
-  #charge(token: string, amount: bigint): void {
+  /** Whether an item was not sent, since its price kept its token back after another item had gone. */
+  wasWithheld(token: string): boolean {
+    return this.#withheld.has(token);
+  }
+
+  /** For a batch's call that is over. An item may have gone under another's token, and then its amount counts whatever the budget. */
+  async recordSentAmounts(): Promise<void> {
+    if (this.#state !== "read") return;
+    await this.charging;
+    for (const [token, amount] of this.#charged) if (this.#unrecorded.has(token) && !this.#withheld.has(token)) this.#charge(token, amount, true);
+    await this.charging;
+  }
+
+  /** The Commit carries the amount too. This is for a call whose answer is lost. The ledger refuses it only if the call cannot have left. */
+  #charge(token: string, amount: bigint, read = this.#state === "read" && (this.group.length === 1 || this.#given.has(token))): void {
     this.#charged.set(token, amount);
     const seq = ++this.#amountsSent;
-    const read = this.#state === "read";
     const mark = async () => must(await this.life.send("mark", { token, amount, read, seq }, this.flight));
     this.charging = (this.charging ?? Promise.resolve()).then(mark).then(
       () => this.#unrecorded.delete(token),
@@ -200,6 +215,10 @@ export class GrantState {
       this.#state = "sealed";
       throw failure as Error;
     }
+    if (this.#unrecorded.has(token) && this.group.length > 1 && !this.#given.has(token)) {
+      this.#withheld.add(token);
+      throw this.#unrecorded.get(token);
+    }
     try {
       // Until the ledger knows of the read, it would void the claim of a call that went out.
       if (this.#kind === "idempotent" && this.#state === "unread") await (this.#markingRead ??= this.#mark(true));
@@ -215,6 +234,8 @@ export class GrantState {
   #take(token: string): string {
     if (this.#state === "sealed") throw sealed();
     this.#state = "read";
+    this.#given.add(token);
+    this.#withheld.delete(token);
     this.vouch();
     return token;
   }

@@ -4,6 +4,7 @@ import type { Claim } from "./claim.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse, Guard } from "./gen/intentledger/v1/ledger_pb.js";
 import { type FirstCall, withdrawBegin } from "./onecall.js";
+import type { Slot } from "./plan.js";
 import { attending } from "./rest.js";
 import { abortable, follow, GRACE_MS, ignore, lingering, Moment, now, onAbort, type Signal, Stop, within } from "./signals.js";
 import type { StepSettings } from "./step.js";
@@ -26,6 +27,8 @@ export class Flight extends Stop {
   turn: TurnRef | undefined;
   /** Set once a guard has let its call go, unless that is a model's. */
   guard: Guard | undefined;
+  /** The call as a person has approved it, with its price. */
+  approved: Slot | undefined;
   /** For its claims. */
   traceId = "";
   /** The effect that the ledger has shown it to be cancelling, or to have cancelled, to make room for its claim. */
@@ -46,9 +49,13 @@ const LATE_RENEWAL_MS = 5_000;
 const LOST_EARLY = new LedgerError("fenced", "FENCED: the lease ran out before its grant had come");
 const ENDED = new LedgerError("ended", "the attempt has finished or was released");
 
+let lives = 0;
+
 /** The course of one attempt: its lease, the calls in flight, and why it ended. */
 export class Life {
   readonly ref: { task: string; step: string; epoch: bigint };
+  /** Rises with each attempt that this process asks for. */
+  readonly order = ++lives;
   /** Aborts when the caller has stopped waiting: by the step's signal, its deadline, or closing the client. */
   readonly givenUp = new Stop();
   /** The step's result, once this attempt has stored it. */
@@ -119,7 +126,7 @@ export class Life {
 
   async begin(): Promise<BeginResponse> {
     const { task, step, leaseMs, takeover, rank, reopen, requires, approval, input } = this.step;
-    const request = { task, step, leaseMs, takeover, rank, reopen, requires, approval, input, claim: this.firstCall?.claim };
+    const request = { task, step, leaseMs, takeover, rank, reopen, requires, approval, input, claim: this.firstCall?.claim, compare: this.firstCall?.compare };
     let lost = 0;
     this.signal.throwIfAborted();
     for (const wait = this.wait(this.signal); ; ) {
@@ -146,7 +153,8 @@ export class Life {
         if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref);
         return answer;
       }
-      const mayBeOfClaim = request.claim && ["invalid", "not_found", "denied"].includes(answer.code);
+      const mayBeOfClaim = (request.claim ?? request.compare) && ["invalid", "not_found", "denied"].includes(answer.code);
+      request.compare = mayBeOfClaim ? undefined : (request.claim ?? request.compare);
       request.claim = undefined; // Only a step's first attempt gets it.
       if (mayBeOfClaim) continue; // Its call is then told of that fault.
       if (late && answer.code === "fenced" && lost < MAX_LOST_BEGINS) {
@@ -315,7 +323,7 @@ export class Life {
 
   #expire(): void {
     const { task, step, deadlineMs } = this.step;
-    this.givenUp.abort(new LedgerError("deadline", `the attempt at ${task}/${step} passed its deadline of ${deadlineMs} ms`));
+    this.givenUp.abort(new LedgerError("deadline", `the attempt at ${task}/${step} passed its deadline of ${deadlineMs} ms. If the step needs longer, give it a deadlineMs`));
   }
 
   /** Takes a renewal's word, unless the attempt is still beginning, or may have fenced itself by finishing. A later renewal would say it again. */

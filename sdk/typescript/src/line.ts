@@ -33,7 +33,7 @@ export interface Place {
   answered: boolean;
   /** It waits here for other calls. */
   waiting: boolean;
-  inGuard?: boolean;
+  hasGuard?: boolean;
 }
 
 const current = new AsyncLocalStorage<Place>();
@@ -56,9 +56,9 @@ export class Line {
     return this.#places.has(current.getStore() as Place);
   }
 
-  /** What the calls ask for whose guards have yet to answer. */
+  /** What the calls with guards ask for, until their claims are answered. */
   get guarded(): readonly Plan[] {
-    return [...this.#places].flatMap(({ inGuard, plans }) => (inGuard ? plans : []));
+    return [...this.#places].flatMap(({ hasGuard, answered, plans }) => (hasGuard && !answered ? plans : []));
   }
 
   async hold<T>(plans: readonly Plan[], work: (place: Place) => Promise<T>): Promise<T> {

@@ -46,7 +46,7 @@ export interface Part {
   readonly releasesRest: boolean;
   /** It was made, and its provider has reported since that it failed. */
   readonly failed: boolean;
-  /** How many cancellations of it have failed. A cancel must not reuse their idempotency keys. */
+  /** How many cancellations of it have failed. */
   readonly failedCancels: number;
 }
 

@@ -13,7 +13,9 @@ import { GRACE_MS, ignore, within } from "./signals.js";
 export interface FirstCall {
   readonly effect: Asked;
   readonly plan: Plan;
-  readonly claim: RequestOf<"claim">;
+  readonly claim?: RequestOf<"claim">;
+  /** Goes in its place if a guard must come first. A finished step gives its result only to the call that it made. */
+  readonly compare?: RequestOf<"claim">;
   /** The grant that came with the Begin, until the call takes it. */
   granted?: ClaimResponse;
 }
@@ -21,14 +23,16 @@ export interface FirstCall {
 /** The `finish` of such a call. */
 export const itsReceipt = (receipt: unknown): unknown => receipt;
 
-/** Undefined if something must come before the claim: a guard, a price, or an error in the effect. */
+/** Undefined if something must come before the claim is known: a price, or an error in the effect. */
 export function firstCallOf(life: Life, effect: Asked, kind: ProviderKind | undefined, traceId: string): FirstCall | undefined {
-  if (effect.before ?? life.observed) return undefined;
+  if (life.observed) return undefined;
   try {
     const plan = planOf(life, effect);
     const { slot } = plan;
-    const copy = { claimId: randomUUID(), seq: 1n, follows: slot.follows && { ...slot.follows, seq: 1n }, workerTimeMs: BigInt(Math.floor(Date.now())), traceId };
-    return plan.price ? undefined : { effect, plan, claim: Object.assign({ strict: true, standsAlone: life.standsAlone, startUnread: startUnread(kind) }, slot, copy) };
+    const copy = { claimId: randomUUID(), seq: 1n, raisesSeq: true, follows: slot.follows && { ...slot.follows, seq: 1n }, workerTimeMs: BigInt(Math.floor(Date.now())), traceId };
+    const claim = Object.assign({ strict: true, standsAlone: life.standsAlone, startUnread: startUnread(kind) }, slot, copy);
+    if (plan.price) return undefined;
+    return effect.before ? { effect, plan, compare: claim } : { effect, plan, claim };
   } catch {
     return undefined; // The attempt meets it again, unless the step is done.
   }

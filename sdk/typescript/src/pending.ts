@@ -14,13 +14,13 @@ class Wrapped<Receipt> {
 /** What a call or a check gives in place of a receipt when the provider has only accepted the call, and its result is still to come. */
 export class Pending<Receipt> extends Wrapped<Receipt> {}
 
-/** What a check gives to say that a pending effect is now final, though its receipt has not changed. */
+/** What a check gives to say that a pending effect is now final. A bare receipt leaves it pending. */
 export class Confirmed<Receipt> extends Wrapped<Receipt> {}
 
 /** A provider's answer to a call that it took. */
 export type Accepted<Receipt> = Receipt | Pending<Receipt> | Confirmed<Receipt>;
 
-export function unwrap<Receipt>(answer: Accepted<Receipt>): { receipt: Receipt; pending?: true } {
+export function unwrap<Receipt>(answer: Accepted<Receipt>): { receipt: Receipt; pending?: boolean } {
   if (!(answer instanceof Wrapped)) return { receipt: answer };
-  return { receipt: answer.receipt, ...(answer instanceof Pending && { pending: true }) };
+  return { receipt: answer.receipt, pending: answer instanceof Pending };
 }

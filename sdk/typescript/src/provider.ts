@@ -17,7 +17,10 @@ interface HasEnded {
 }
 
 export type CheckFinding<Receipt = unknown> =
-  /** The provider acted. The receipt is what the call would have returned, and the amount the actual one. Without `pending`, it is final. */
+  /**
+   * The provider acted. The receipt is what the call would have returned, and the amount the actual one.
+   * An effect that is pending becomes final only with `pending: false`, or a receipt in a Confirmed.
+   */
   | { outcome: "exists"; receipt: Receipt; amount?: number; pending?: boolean }
   | HasEnded
   /** It did not act, and never will under this token. */
@@ -49,11 +52,10 @@ export type ProviderKind = (typeof KINDS)[number];
 /** The ready checks, with their provider's kind if it needs the token. */
 export const kindsOfChecks = new WeakMap<object, ProviderKind | undefined>();
 
-/** The findings that a ready check made of a bare record. The very receipt that was called pending then confirms nothing. */
-export const bareRecords = new WeakSet<object>();
-
-export function kindOf({ kind, check }: AnyProvider): ProviderKind | undefined {
-  return kind === undefined ? check && kindsOfChecks.get(check) : oneOf("the provider's kind", kind, KINDS);
+/** A provider that only `needsToken` is treated as the stricter kind. */
+export function kindOf({ kind, check, needsToken }: AnyProvider): ProviderKind | undefined {
+  const stated = flag("needsToken", needsToken ?? false) ? "idempotent" : undefined;
+  return kind === undefined ? ((check && kindsOfChecks.get(check)) ?? stated) : oneOf("the provider's kind", kind, KINDS);
 }
 
 /** An outside system at which effects are made. docs/providers.md explains the settings. */
@@ -64,10 +66,15 @@ export interface Provider<Request = unknown, Receipt = unknown> {
    * refused. `idempotentCheck` and `fencingCheck` imply it; state it if you wrap those or write your own.
    */
   kind?: ProviderKind;
+  /**
+   * Every call carries its token, as a kind implies. So a call that throws before it has read its token has sent nothing. Otherwise
+   * only a Declined says so: no search could find a call that went without its token, and its claim waits for a person.
+   */
+  needsToken?: boolean;
 
   /** Finds out whether the call under the claim's token acted. With no check, a claim in doubt waits for `Ledger.settle`. */
   check?: Chore<Claim<Request>, CheckFinding<Receipt>>;
-  /** Undoes the claim's effect, and all that its `amended` lists. It must be safe to repeat. While no worker of the provider has one, a cancellation is `kept` at once. */
+  /** Undoes the claim's effect, and all that its `amended` lists. It must be safe to repeat, as with the claim's `cancelKey` for its idempotency key. While no worker of the provider has one, a cancellation is `kept` at once. */
   cancel?: Chore<Claim<Request, Receipt>, CancelFinding>;
   /** Its effects, such as mails, need no undoing. Otherwise a close that cancels lists each that it cannot undo. */
   nothingToUndo?: boolean;
@@ -126,6 +133,11 @@ export function wireSettings(provider: AnyProvider, needsToken: boolean): Reques
   };
 }
 
+/** Whether a finding says that an effect exists, and not whether it is final. */
+export function isBare(finding: Finding | undefined): boolean {
+  return finding?.outcome === "exists" && (unwrap(finding.receipt).pending ?? finding.pending) === undefined;
+}
+
 /** Throws if the finding is not among the given outcomes, or cannot be stored. */
 export function wireFinding(codec: Codec, finding: Finding | undefined, outcomes: readonly Finding["outcome"][]) {
   const outcome = oneOf("the outcome", finding?.outcome, outcomes);
@@ -137,7 +149,6 @@ export function wireFinding(codec: Codec, finding: Finding | undefined, outcomes
     receipt: outcome === "exists" ? encode(codec, "receipt", receipt) : new Uint8Array(),
     amount: amount === undefined ? undefined : integer("the amount", amount, 0n),
     pending: outcome === "exists" && Boolean(pending),
-    receiptOnly: bareRecords.has(stated),
     coversAmendments: outcome === "cancelled" ? stated.coversAmendments : undefined,
   };
 }

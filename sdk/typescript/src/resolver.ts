@@ -4,13 +4,19 @@ import { type Claim as WireClaim, Resolution } from "./gen/intentledger/v1/ledge
 import type { Life, TurnRef } from "./life.js";
 import type { wireNeeds } from "./needs.js";
 import { abortable, ignore, type Signal } from "./signals.js";
+import { waitingFor } from "./tracing.js";
 import type { Wait } from "./wait.js";
 
 /** `hold` adopts provisionally: the drift guard still wants a word on the effect. */
 type How = "hold" | "keep" | "cancel";
 
-/** The bases on which a kept effect stands from now on. */
-export type Rebase = { needs: ReturnType<typeof wireNeeds> } | undefined;
+/** What a keep or a cancel may state besides its token. */
+export interface Stated {
+  /** The bases on which a kept effect stands from now on. */
+  rebase?: { needs: ReturnType<typeof wireNeeds> };
+  rollback?: boolean;
+  turn?: TurnRef;
+}
 
 /** Brings claims whose outcome is open to an end, on behalf of one attempt. */
 export class Resolver {
@@ -40,7 +46,7 @@ export class Resolver {
     const wait = this.life.wait(signal);
     for (const [token, inheritance] of this.#inherited) {
       if (inheritance.settled) continue;
-      await this.hold(wait, token);
+      await waitingFor(this.life, [inheritance.claim], () => this.hold(wait, token));
       inheritance.settled = true;
     }
     return this.standing();
@@ -84,18 +90,18 @@ export class Resolver {
   }
 
   /** Returns the claim once it is committed, compensated or void. */
-  async resolve(wait: Wait, token: string, how: How, rebase?: Rebase, turn?: TurnRef): Promise<Claim> {
+  async resolve(wait: Wait, token: string, how: How, stated: Stated = {}): Promise<Claim> {
     // The ledger refuses a seq below one that it has seen, so two at once would trip each other. It orders a turn's itself.
-    if (turn) return this.#ask(wait, token, how, rebase, turn);
+    if (stated.turn) return this.#ask(wait, token, how, stated);
     for (let other; (other = this.#underWay.get(token)); ) await abortable(other, wait.signal);
-    const resolving = this.#ask(wait, token, how, rebase, turn).finally(() => this.#underWay.delete(token));
+    const resolving = this.#ask(wait, token, how, stated).finally(() => this.#underWay.delete(token));
     this.#underWay.set(token, resolving.catch(ignore));
     return resolving;
   }
 
-  async #ask(wait: Wait, token: string, how: How, rebase: Rebase, turn: TurnRef | undefined): Promise<Claim> {
+  async #ask(wait: Wait, token: string, how: How, stated: Stated): Promise<Claim> {
     const resolution = how === "cancel" ? Resolution.CANCEL : Resolution.ADOPT;
-    const request = { token, resolution, provisional: how === "hold", rebase, turn, seen: this.life.seen };
+    const request = { token, resolution, provisional: how === "hold", ...stated, seen: this.life.seen };
     try {
       for (;;) {
         const answer = await this.life.send("resolve", { ...request, seq: this.nextSeq(), waitMs: wait.next() }, wait.signal);

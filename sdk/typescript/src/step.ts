@@ -23,7 +23,7 @@ export interface Step {
    * cancellation; the refusal is then thrown. Default 90,000. With 0 nothing is waited for.
    */
   patienceMs?: number;
-  /** Ends the attempt this long after it was asked for, even if it hangs or blocks the event loop. */
+  /** Ends the attempt this long after it was asked for, even if it hangs or blocks the event loop. Default: an hour. Infinity is none. */
   deadlineMs?: number;
   /** The needs without which the step is not done. Finishing throws `unmet` unless the task's standing effects cover each. A release then lists what the step has done. */
   requires?: readonly Intent[];
@@ -45,6 +45,9 @@ export interface Step {
   signal?: AbortSignal;
 }
 
+/** The lease of an attempt that hangs is renewed all the same, so without a deadline no retry could ever begin. */
+const DEFAULT_DEADLINE_MS = 3_600_000;
+
 export type StepSettings = ReturnType<typeof settingsOfStep>;
 
 export function settingsOfStep(codec: Codec, step: Step) {
@@ -56,7 +59,7 @@ export function settingsOfStep(codec: Codec, step: Step) {
     takeover: step.takeover === true,
     rank: integer("rank", step.rank ?? 0, 0n),
     patienceMs: millis("patienceMs", step.patienceMs ?? 90_000),
-    deadlineMs: step.deadlineMs === undefined ? Infinity : millis("deadlineMs", step.deadlineMs, 1),
+    deadlineMs: step.deadlineMs === Infinity ? Infinity : millis("deadlineMs", step.deadlineMs ?? DEFAULT_DEADLINE_MS, 1),
     requires: list("requires", step.requires ?? []).map(checkedNeed),
     allowUndone: step.allowUndone === undefined ? undefined : flag("allowUndone", step.allowUndone),
     leaveUnfounded: step.leaveUnfounded === true,

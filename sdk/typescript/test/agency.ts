@@ -69,7 +69,7 @@ async function openAgency(call: (typeof ways)[string]) {
   });
   const run = (moves: Move[], options: object = {}, more: Partial<AgentStep> = {}) => {
     const model = scripted(...moves);
-    const ended = call({ ...step, ...more }, { model, tools: tools(), messages: [request], stopWhen: isStepCount(9), ...options });
+    const ended = call({ ...step, requires: [], ...more }, { model, tools: tools(), messages: [request], stopWhen: isStepCount(9), ...options });
     return Object.assign(ended, { model });
   };
   const bookAndFail = () => assert.rejects(run([[harbour], fail]), /the model is down/);

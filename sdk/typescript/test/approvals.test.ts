@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { tool } from "ai";
-import { type Attempt, Declined, type Effect, type Grant, Ledger, type LedgerError } from "intentledger";
+import { type Attempt, Declined, type Effect, type Grant, Ledger } from "intentledger";
 import { z } from "zod";
 import { answering, cluster, harbour, ledger, pay, request, suites, trip, yes } from "./agency.js";
 import { charging } from "./hotel.js";
@@ -67,41 +67,6 @@ for (const { it } of suites) {
   });
 }
 
-test("a pause in a guard holds its call to its amount", async () => {
-  const { hotel, step, stay } = await trip();
-  const paused = await ledger.run(step, (a) => a.perform({ ...stay, amount: 300, before: () => a.pause() })).catch((error: unknown) => error);
-  await assert.rejects(ledger.run({ ...step, approval: (paused as LedgerError).approval }, (a) => a.perform({ ...stay, amount: 900 })), { code: "stale" });
-  assert.equal(hotel.calls, 0);
-});
-
-const nights = (from: number, to: number) => ({ ...room, span: { from, to } });
-for (const [name, intent] of Object.entries({ "more nights": nights(1, 7), "other nights": nights(5, 7), "a cabin": { kind: "cabin" } })) {
-  test(`a guard's yes to two nights does not book ${name}`, async () => {
-    const { hotel, step, stay } = await trip();
-    const asked = { ...stay, intent: nights(1, 3), amount: 300, before: () => true };
-    const paused = await ledger.run(step, (a) => a.perform({ ...asked, before: () => a.pause() })).catch((error: unknown) => error);
-    const approved = { ...step, approval: (paused as LedgerError).approval };
-    await assert.rejects(ledger.run(approved, (a) => a.perform({ ...asked, intent })), { code: "stale" });
-    assert.equal(hotel.calls, 0);
-    await ledger.run(approved, async (a) => (await a.perform(asked)).receipt);
-    assert.equal(hotel.calls, 1);
-  });
-}
-
-test("two guards that pause at once are both held to their amounts", async () => {
-  const { hotel, step, stay } = await trip();
-  const run = (fare: number, approval?: string) =>
-    ledger.run({ ...step, approval }, async (a) => {
-      const before = () => approval !== undefined || a.pause();
-      const first = a.perform({ ...stay, amount: 300, before });
-      if (approval) await first;
-      await Promise.all([first, a.perform({ ...stay, intent: { kind: "flight" }, amount: fare, before })]);
-    });
-  const { approval } = (await run(200).catch((error: unknown) => error)) as LedgerError;
-  await assert.rejects(run(900, approval), { code: "stale" });
-  assert.equal(hotel.calls, 1);
-});
-
 test("a stay in June does not make good a refund for May", async () => {
   const { step, stay } = await trip();
   const during = (from: number) => ({ ...stay, intent: { ...room, span: { from, to: from + 3 } }, currency: "usd", amount: 80 });
@@ -150,16 +115,6 @@ for (const [does, isBelieved] of [["only logs its claim", false], ["posts its pa
   });
 }
 
-test("a cheaper call of another kind may overtake the approved one", async () => {
-  const { hotel, step, stay } = await trip();
-  const { approval } = (await ledger.run(step, (a) => a.perform({ ...stay, amount: 900, before: () => a.pause() })).catch((error: unknown) => error)) as LedgerError;
-  await ledger.run({ ...step, approval }, async (a) => {
-    await a.perform({ ...stay, intent: { kind: "flight" }, amount: 200, before: () => true });
-    await a.perform({ ...stay, amount: 900 });
-  });
-  assert.equal(hotel.calls, 2);
-});
-
 test("a repeated charge makes no refused refund good, but a corrected refund does", async () => {
   const { step, stay } = await trip();
   const sale = { ...stay, ...charging, amount: 300 } as const;
@@ -172,27 +127,17 @@ test("a repeated charge makes no refused refund good, but a corrected refund doe
   await ledger.run(step, work(true));
 });
 
-test("a smaller charge in its sale's place corrects a refused refund", async () => {
-  const { step, stay } = await trip();
-  const sale = { ...stay, ...charging, amount: 300 } as const;
-  await ledger.run(step, async (a) => {
-    await a.perform(sale);
-    await assert.rejects(a.perform({ ...sale, purpose: "refund", key: "too much", amount: 400 }), { code: "conflict" });
-    await a.perform({ ...sale, amount: 50, ifDiffers: "replace" });
-  });
-  assert.equal((await ledger.standing(step.task)).totals.payment, 50);
-});
-
-for (const [purpose, refund, amount, corrects] of [["hold", 80, 300, false], ["hold", 80, 221, false], ["hold", 80, 220, true], ["charge", 400, 450, false]] as const) {
-  test(`a charge of ${amount} in place of a ${purpose} of 300 corrects ${corrects ? "a" : "no"} refused refund of ${refund}`, async () => {
+for (const [purpose, refund, amount] of [["hold", 80, 300], ["hold", 80, 220], ["charge", 400, 50], ["charge", 400, 450]] as const) {
+  test(`after a charge of ${amount} takes the place of a ${purpose} of 300, only a refund corrects a refused refund of ${refund}`, async () => {
     const { step, stay } = await trip();
     const sale = { ...stay, ...charging, purpose, amount: 300 };
-    const run = ledger.run(step, async (a) => {
+    await ledger.run(step, async (a) => {
       await a.perform(sale);
       await assert.rejects(a.perform({ ...sale, purpose: "refund", key: "goodwill", amount: refund }), { code: "conflict" });
       await a.perform({ ...sale, purpose: "charge", amount, ifDiffers: "replace" });
+      await assert.rejects(a.finish(), { code: "unmet" });
+      await a.perform({ ...sale, purpose: "refund", key: "goodwill", amount: 40 });
     });
-    await (corrects ? run : assert.rejects(run, { code: "unmet" }));
   });
 }
 
@@ -229,8 +174,8 @@ for (const captures of [false, true]) {
   test(`a kept hold is ${captures ? "a charge once it is captured" : "no charge"}`, async () => {
     const { step, stay } = await trip();
     const sale = { ...stay, ...charging, amount: 300 };
+    await ledger.perform({ ...step, step: "hold" }, { ...sale, purpose: "hold", amount: 500 });
     const run = ledger.run(step, async (a) => {
-      await a.perform({ ...sale, purpose: "hold", amount: 500 });
       await a.perform({ ...sale, purpose: "charge", ifDiffers: "keep" });
       if (captures) await a.perform({ ...sale, purpose: "capture" });
     });

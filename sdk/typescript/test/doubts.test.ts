@@ -57,6 +57,17 @@ test("an agent that runs its tools in an earlier attempt finishes no later step"
   await assert.rejects(ledger.run({ ...step, step: "later" }, () => inFirstAttempt(book, "harbour").catch(() => "sorry")), { code: "unmet" });
 });
 
+test("such a stray call is made good by no other, and also stops another task's step unless that says what it requires", async () => {
+  const { hotel, step, stay } = await trip();
+  const pay = ledger.protect({ ...charging, name: "pay", provider: hotel, amount: 300, call: (_: string, grant) => hotel.book(grant) });
+  let inFirstAttempt = AsyncLocalStorage.snapshot();
+  await ledger.run(step, () => void (inFirstAttempt = AsyncLocalStorage.snapshot()));
+  const work = (attempt: Attempt) => inFirstAttempt(pay, "visa").catch(() => attempt.perform(stay)).then(() => "booked");
+  const other = { ...step, task: `${step.task}-other` };
+  for (const later of [{ ...step, step: "later" }, other]) await assert.rejects(ledger.run(later, work), { code: "unmet", message: /whose attempt is over/ });
+  assert.equal(await ledger.run({ ...other, requires: [stay.intent] }, work), "booked");
+});
+
 test("a call that does not say what it books is refused before it is sent, also by an observer", async () => {
   const { hotel, step, stay } = await trip();
   await using observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
@@ -94,17 +105,18 @@ test("a request that keeps data in a WeakMap or a closure is refused", async () 
   }
 });
 
-const lostReplies = [new Error("the shop said 504"), new Error("502 Bad Gateway"), new Error("status_code=504"), new Error("booking failed: 504"), Object.assign(new Error("it failed"), { response: { status: 500 } }), new SyntaxError("Unexpected end of JSON input")];
-for (const error of [...lostReplies, new Error("Gateway Inn: 503 > 500"), new Error("area_code=512"), new Error("failed: 503 euros")]) {
-  const mayHaveLeft = lostReplies.includes(error);
-  test(`a search frees ${mayHaveLeft ? "no" : "a"} call with no token after "${error.message}"`, async () => {
-    const { step, stay } = await trip();
-    const provider = { name: `shop-${step.task}`, check: lookupCheck(() => []), lateCallBoundMs: 50 };
-    await ledger.setProvider(provider);
-    const failing = ledger.run({ ...step, patienceMs: mayHaveLeft ? 3000 : 90_000 }, (attempt) => attempt.perform({ ...stay, provider, call: () => Promise.reject(error) }));
-    await assert.rejects(failing, ({ code }: LedgerError) => (code === "not_performed") !== mayHaveLeft);
-    assert.equal((await ledger.getTask(step.task)).open.length, Number(mayHaveLeft));
-  });
+for (const needsToken of [undefined, true]) {
+  for (const error of [new Error("502 Bad Gateway"), new TypeError("reading 'id' of undefined"), new Declined("no")]) {
+    const waits = !needsToken && !(error instanceof Declined);
+    test(`at a provider that ${needsToken ? "needs" : "may not need"} the token, a call that throws "${error.message}" with it unread ${waits ? "waits for a person" : "is free"}`, async () => {
+      const { step, stay } = await trip();
+      const provider = { name: `shop-${step.task}`, check: lookupCheck(() => []), lateCallBoundMs: 50, needsToken };
+      await ledger.setProvider(provider);
+      const failing = ledger.run({ ...step, patienceMs: 3000 }, (attempt) => attempt.perform({ ...stay, provider, call: () => Promise.reject(error) }));
+      await assert.rejects(failing, waits ? { parked: true } : { message: new RegExp(error.message) });
+      assert.equal((await ledger.getTask(step.task)).open.length, Number(waits));
+    });
+  }
 }
 
 test("an instance of a class is a request only if it has a toJSON", async () => {
@@ -191,6 +203,38 @@ test("a batch gets no token if the price of any item passes its budget", async (
   };
   await assert.rejects(ledger.run(step, async (attempt) => (await attempt.performAll({ provider: stay.provider, effects, call })).length));
   assert.deepEqual(sent, []);
+});
+
+for (const catches of [false, true]) {
+  test(`a batch that prices and sends its items one at a time stays within its budget${catches ? ", and goes on" : ""}`, async () => {
+    const { hotel, step } = await trip();
+    await ledger.setTask(step.task, { budgets: { trip: 700 } });
+    const effects = ["ann", "bob", "eve"].map((subject) => ({ intent: { kind: "flight", subject }, request: subject, amount: 200, budget: "trip" }));
+    const call = async (grants: Grant[]) => {
+      const outcomes = [];
+      for (const grant of grants) {
+        grant.charged(grant.request === "bob" ? 900 : 210);
+        outcomes.push(await hotel.book(grant).catch((error: unknown) => (catches ? (error as Error) : Promise.reject(error as Error))));
+      }
+      return outcomes;
+    };
+    const ends = await ledger.run({ ...step, allowUndone: true }, async (attempt) => (await attempt.performAll({ provider: hotel, effects, call })).map((end) => (end.status === "fulfilled" ? "made" : (end.reason as LedgerError).code)));
+    assert.deepEqual([ends, (await ledger.standing(step.task)).totals.flight], catches ? [["made", "over_budget", "made"], 420] : [["made", "over_budget", "not_performed"], 210]);
+  });
+}
+
+test("what a batch was charged under one token is recorded, even past its budget", async () => {
+  const { hotel, step } = await trip();
+  await ledger.setTask(step.task, { budgets: { trip: 500 } });
+  const provider = { name: hotel.name, kind: "fencing", check: () => ({ outcome: "exists", receipt: "seat" }) as const } as const;
+  const effects = ["ann", "bob"].map((subject) => ({ intent: { kind: "flight", subject }, request: subject, amount: 200, budget: "trip" }));
+  const call = async ([ann, bob]: Grant[]) => {
+    await ann?.readToken();
+    bob?.charged(900);
+    throw new Error("the rest of the answer is lost");
+  };
+  await ledger.run(step, async (attempt) => (await attempt.performAll({ provider, effects, call })).length);
+  assert.equal((await ledger.standing(step.task)).totals.flight, 1_100);
 });
 
 test("a batch goes if its prices fit its budget only together", async () => {

@@ -129,7 +129,7 @@ test("an observer lets follow-ups go out, records them, and counts a second refu
 test("a guard can pause its step", async () => {
   const { task, bank, pay } = await open();
   const charge = (approval?: string) =>
-    ledger.run({ task, step: "pay", approval, patienceMs: 0 }, (attempt) => attempt.perform(pay({ purpose: "charge", amount: 300, before: () => approval !== undefined || attempt.pause() })).then(() => "paid"));
+    ledger.run({ task, step: "pay", approval, patienceMs: 0 }, (attempt) => attempt.perform(pay({ purpose: "charge", amount: 300, before: () => attempt.ask("Pay 300?") })).then(() => "paid"));
   const paused = await charge().then(() => assert.fail("it did not pause"), (error: unknown) => error as LedgerError);
   assert.deepEqual([paused.code, await charge(paused.approval), bank.balance("usd").paid], ["paused", "paid", 300]);
 });

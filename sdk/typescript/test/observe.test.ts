@@ -27,7 +27,7 @@ test("a model's turn waits for no ledger, and none of its calls is held back", a
   const execute = cutOff.protect({ name: "book", intent: { kind: "lodging" }, provider: hotel, call: (_: { name: string }, grant) => hotel.book(grant) });
   const tools = { book: tool({ inputSchema: z.object({ name: z.string() }), execute }) };
   const model = scripted([["book", { name: "harbour" }], ["book", { name: "station" }]], "Done.");
-  const { result } = await generateText(cutOff, step, { model, tools, prompt: "Book my stay", stopWhen: isStepCount(9) });
+  const { result } = await generateText(cutOff, { ...step, requires: [] }, { model, tools, prompt: "Book my stay", stopWhen: isStepCount(9) });
   assert.deepEqual([result, hotel.calls], ["Done.", 2]);
 });
 
@@ -82,10 +82,10 @@ test("text does not turn the mode on", () => {
 
 test("a run that is cut off ends as it does under the AI SDK alone", async () => {
   const { step } = await trip();
-  assert.equal((await generateText(cutOff, step, { model: scripted({ finishReason: "length" }), prompt: "Pay" })).result, "I will now");
+  assert.equal((await generateText(cutOff, { ...step, requires: [] }, { model: scripted({ finishReason: "length" }), prompt: "Pay" })).result, "I will now");
   const tools = { look: tool({ inputSchema: z.object({}), execute: () => "seen" }) };
   const output = Output.object({ schema: z.object({ total: z.number() }) });
-  assert.equal((await generateText(cutOff, step, { model: scripted([["look", {}]]), tools, prompt: "Pay", output })).response?.finishReason, "tool-calls");
+  assert.equal((await generateText(cutOff, { ...step, requires: [] }, { model: scripted([["look", {}]]), tools, prompt: "Pay", output })).response?.finishReason, "tool-calls");
 });
 
 test("a receipt or a result that cannot be stored reaches the caller, and the call is on record", async () => {

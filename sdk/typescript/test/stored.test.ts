@@ -1,15 +1,26 @@
 // What the adapter leaves to the ledger's stored turns, and what it adds to the ledger's words.
 import assert from "node:assert/strict";
 import { tool } from "ai";
+import type { LedgerError } from "intentledger";
 import { z } from "zod";
 import { answering, fail, harbour, ledger, pay, station, staySchema, suites, yes } from "./agency.js";
+import { charging, type Hotel } from "./hotel.js";
 import type { Call } from "./model.js";
 
 const toolApproval = { charge: "user-approval" };
 
+/** Its charge is a closure, so the adapter cannot foresee what that sends. */
+function withPayee(bank: Hotel) {
+  const charge = ledger.protect({ ...charging, name: "charge", provider: bank, amount: 300, call: (_: object, grant) => bank.book(grant) });
+  return { charge: tool({ inputSchema: z.object({ cents: z.number(), to: z.string().optional() }), execute: (input) => charge(input) }) };
+}
+
 for (const { it } of suites) {
-  it("a model that never calls finishes only a step that may just talk", async ({ run }) => {
-    await assert.rejects(run(["I will book it later"]), { code: "unmet", message: /no protected call/ });
+  it("a run must say what its step is for, and a model that never calls finishes only a step that may just talk", async ({ run }) => {
+    const unstated = run([[harbour], "booked, and I will pay later"], {}, { requires: undefined });
+    await assert.rejects(unstated, { code: "invalid", message: /say what the step is for/ });
+    assert.equal(unstated.model.asked(), 0);
+    await assert.rejects(run(["I will book it later"], {}, { requires: [{ kind: "lodging" }] }), { code: "unmet" });
     assert.equal((await run(["hello"], {}, { requires: [] })).result, "hello");
   });
 
@@ -34,6 +45,37 @@ for (const { it } of suites) {
     const messages = JSON.parse(JSON.stringify(answering(paused, yes)).replace('"cents":300', '"cents":900')) as unknown;
     await assert.rejects(run(["done"], { toolApproval, messages }), { code: "unmet" });
     assert.equal(bank.calls, 0);
+  });
+
+  for (const shape of ["protected tool", "closure"]) {
+    it(`a yes to paying Ann does not pay Bob through a ${shape}`, async ({ bank, run }) => {
+      const paid: string[] = [];
+      const payout = ledger.protect({ name: "payout", intent: { kind: "payout" }, provider: bank, amount: 300, call: ({ to }: { to: string }, grant) => (paid.push(to), bank.book(grant)) });
+      const charge = tool({ inputSchema: z.object({ to: z.string(), cents: z.number() }), execute: shape === "closure" ? (input) => payout(input) : payout });
+      const options = { toolApproval, tools: { charge } };
+      const messages = answering(await run([[["charge", { to: "Ann", cents: 300 }]]], options), yes);
+      await assert.rejects(run(["done"], { ...options, messages: JSON.parse(JSON.stringify(messages).replace('"Ann"', '"Bob"')) as unknown }), { code: "unmet" });
+      await run(["paid"], { ...options, messages });
+      assert.deepEqual(paid, ["Ann"]);
+    });
+  }
+
+  it("a yes does not go to another step, or to a later question about a call with the same id", async ({ bank, run }) => {
+    const first = answering(await run([[["charge", { cents: 300 }, "call_0"]]], { toolApproval }), yes);
+    const second = answering(await run([[["charge", { cents: 300, to: "Bob" }, "call_0"]]], { toolApproval, tools: withPayee(bank) }), yes);
+    await run([[pay]], { toolApproval }, { step: "other" });
+    await assert.rejects(run(["done"], { toolApproval, messages: first }, { step: "other" }), { code: "unmet" });
+    const mixed = [...first.slice(0, -1), ...second.slice(1, -1), ...first.slice(-1)];
+    await assert.rejects(run(["done"], { toolApproval, tools: withPayee(bank), messages: mixed }), { code: "unmet" });
+    assert.equal(bank.calls, 0);
+  });
+
+  it("a tool's guard may ask, and its yes covers only that call", async ({ bank, tools, run }) => {
+    const asking = { tools: tools({}, { before: ({ cents }, attempt) => attempt.ask(`Pay ${cents}?`) }) };
+    const { approval, key } = (await run([[pay]], asking).catch((error: unknown) => error)) as LedgerError;
+    await assert.rejects(run([[["charge", { cents: 200 }]]], asking, { approval }), { code: "paused", key: "Pay 200?" });
+    assert.deepEqual([key, bank.calls], ["Pay 300?", 0]);
+    assert.deepEqual([(await run([[pay], "paid"], asking, { approval })).result, bank.calls], ["paid", 1]);
   });
 
   it("a charge that the framework runs before its queued booking is withheld, and does not hang", async ({ hotel, bank, tools, run }) => {

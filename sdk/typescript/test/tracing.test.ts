@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { context, propagation, SpanStatusCode, trace } from "@opentelemetry/api";
 import { InMemorySpanExporter, NodeTracerProvider, SimpleSpanProcessor } from "@opentelemetry/sdk-trace-node";
+import type { Grant, LedgerError } from "intentledger";
 import { fixture } from "./hotel.js";
 
 const { ledger, trip } = await fixture();
@@ -11,8 +12,9 @@ test("without a tracer a claim has no trace id", async () => {
   assert.equal(await ledger.run(step, async (attempt) => (await attempt.perform(stay)).claim.traceId), "");
 });
 
+const exporter = new InMemorySpanExporter();
+
 test("spans join the caller's trace, and the claim keeps its id", async () => {
-  const exporter = new InMemorySpanExporter();
   new NodeTracerProvider({ spanProcessors: [new SimpleSpanProcessor(exporter)] }).register();
   const tracer = trace.getTracer("app");
   const { step, stay } = await trip();
@@ -37,6 +39,20 @@ test("spans join the caller's trace, and the claim keeps its id", async () => {
     ],
   );
 });
+
+for (const waiter of ["hotel", "refund"]) {
+  test(`a wait has a span that names the claim in the way (${waiter === "hotel" ? "a retry" : "another step"})`, async () => {
+    const [{ hotel: tickets, step, stay }, { hotel: bank }] = [await trip(), await trip()];
+    const lost = { ...stay, intent: { kind: "ticket" }, provider: tickets.name, call: async (grant: Grant) => Promise.reject(new Error(`${await grant.readToken()} is lost`)) };
+    const { claims } = (await ledger.perform({ ...step, patienceMs: 0 }, lost).catch((error: unknown) => error)) as LedgerError;
+    exporter.reset();
+    await assert.rejects(ledger.run({ ...step, step: waiter, patienceMs: 300 }, (attempt) => attempt.perform({ ...stay, provider: bank })), { code: "unresolved" });
+    const spans = exporter.getFinishedSpans();
+    const waits = spans.filter(({ name }) => name === "intentledger.wait").map((span) => [spans.find((other) => other.spanContext().spanId === span.parentSpanContext?.spanId)?.name, span.attributes]);
+    const named = { task: step.task, step: waiter, token: claims[0]?.token, kind: "ticket", provider: tickets.name, claim_step: "hotel" };
+    assert.deepEqual(waits, [["intentledger.perform", Object.fromEntries(Object.entries(named).map(([name, value]) => [`intentledger.${name}`, value]))]]);
+  });
+}
 
 test("a check runs in no caller's trace", async () => {
   new NodeTracerProvider().register();

@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { advising, Declined, EndedAtProvider, type Grant, idempotentCheck, type Item, type LedgerError, lookupCheck, Pending } from "intentledger";
+import { advising, type Claim, Confirmed, Declined, EndedAtProvider, type Grant, idempotentCheck, type Item, type LedgerError, lookupCheck, Pending, type Provider } from "intentledger";
 import { eventually } from "./cluster.js";
 import { charging, fixture, never } from "./hotel.js";
 
-const { ledger, trip } = await fixture();
+const { ledger, trip, warnings } = await fixture();
 const payment = { ...charging, request: "card" };
 const guests = ["ann", "bob", "eve"].map((subject) => ({ intent: { kind: "lodging", subject }, request: subject }));
 
@@ -73,7 +73,7 @@ test("a swap whose old booking stays says that the new one stands", async () => 
 test("a pending swap that outlasts the patience keeps the old room, and its retry completes it", async () => {
   const { hotel, step, stay } = await trip();
   let confirmed = false;
-  Object.assign(hotel, { check: lookupCheck(() => [confirmed ? "room-2" : new Pending("room-2")]) });
+  Object.assign(hotel, { check: lookupCheck(() => [confirmed ? new Confirmed("room-2") : new Pending("room-2")]) });
   const old = await ledger.run(step, async (attempt) => (await attempt.perform(stay)).claim.token);
   const swap = (patienceMs: number) =>
     ledger.run({ ...step, step: "change", patienceMs }, async (attempt) => {
@@ -130,6 +130,36 @@ test("a repeat that is answered pending stays pending, is not sent again, and en
   seen.failed = true;
   await eventually(async () => (await ledger.standing(task)).effects.length === 0);
   assert.equal(seen.repeats, 1);
+});
+
+const bareChecks = { "a search": lookupCheck(() => ["debit, processing"]), "a check": () => ({ outcome: "exists", receipt: "debit, processing" }) as const };
+for (const [name, bare] of Object.entries(bareChecks)) {
+  test(`a bare receipt from ${name} leaves an effect pending, and the worker says what to return`, async () => {
+    const { step, task } = await trip();
+    const bank: Provider = { name: `bank-${task}`, check: bare, pendingCheckMs: 20 };
+    await ledger.setProvider(bank);
+    await ledger.perform(step, { ...payment, provider: bank, call: async ({ readToken }) => new Pending(await readToken()) });
+    const isPending = async () => (await ledger.standing(task)).effects[0]?.pending;
+    let checks = 0;
+    bank.check = (claim, signal) => (checks++, bare(claim, signal));
+    await eventually(async () => checks > 1 || !(await isPending()));
+    assert.equal(await isPending(), true);
+    assert.match(warnings.find((warning) => warning.includes(bank.name)) ?? "", /return new Confirmed/);
+    bank.check = name === "a search" ? lookupCheck(() => [new Confirmed("debit")]) : () => ({ outcome: "exists", receipt: "debit", pending: false });
+    await eventually(async () => !(await isPending()));
+  });
+}
+
+test("a cancel's key stays the same for its repeats, and is new once it has failed", async () => {
+  const { hotel, step, stay } = await trip();
+  const keys: string[] = [];
+  Object.assign(hotel, { cancel: ({ cancelKey }: Claim) => ({ outcome: keys.push(cancelKey) === 1 ? "unknown" : "cancelled" }) });
+  const token = await ledger.run(step, async (attempt) => (await attempt.perform({ ...stay, ...charging, amount: 300 })).claim.token);
+  const cancel = (name: string) => ledger.run({ ...step, step: name }, async (attempt) => (await attempt.cancel(token)).state);
+  await cancel("refund");
+  await ledger.report(token, "undo_failed");
+  await cancel("refund again");
+  assert.deepEqual(keys, [`${token}-cancel-0`, `${token}-cancel-0`, `${token}-cancel-1`]);
 });
 
 test("each item of a batch has its own outcome, and a gap is not a receipt", async () => {

@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import * as ai from "ai";
 import { Declined, type Grant } from "intentledger";
-import { keepEffect, streamText } from "intentledger/vercel";
+import { cancelAnyEffect, keepEffect, streamText } from "intentledger/vercel";
 import { z } from "zod";
 import { type Agency, answering, fail, harbour, june, ledger, pay, request, station, suites, yes } from "./agency.js";
 import { type Call, cancelNamed, keepNamed, type Move, scripted } from "./model.js";
@@ -109,7 +109,7 @@ for (const { it } of suites) {
     const keep: Call = ["keep_effect", { token: charge?.token, needs: [] }];
     await run([[keep], "kept"]);
     assert.deepEqual((await ledger.standing(step.task)).effects[1]?.needs, [room?.token]);
-    const change = { tools: { ...tools(), keep_effect: keepEffect } };
+    const change = { tools: { ...tools(), keep_effect: keepEffect, cancel_effect: cancelAnyEffect } };
     assert.equal((await run([[["cancel_effect", { token: room?.token }]], [keep], "the charge stays"], change, { step: "drop" })).result, "the charge stays");
   });
 
@@ -191,7 +191,7 @@ test("a page, and the next model, are told of a call that waited for an approval
   const send = async (...moves: Move[]) => {
     const messages = await ai.convertToModelMessages(page);
     const options = { model: scripted(...moves), tools: tools(), messages, toolApproval: { book: "user-approval" as const }, stopWhen: ai.isStepCount(9) };
-    const { response, ended } = await streamText(ledger, step, options);
+    const { response, ended } = await streamText(ledger, { ...step, requires: [] }, options);
     assert.ok(response);
     // eslint-disable-next-line @typescript-eslint/no-deprecated -- Applications still use it.
     const stream = response.toUIMessageStream({ originalMessages: page, onError: String });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { isStepCount, Output, tool, type ToolSet } from "ai";
 import { Declined, Pending } from "intentledger";
-import { streamText, withContext } from "intentledger/vercel";
+import { cancelAnyEffect, streamText, withContext } from "intentledger/vercel";
 import { z } from "zod";
 import { answering, fail, harbour, june, ledger, may, pay, request, station, staySchema, suites, trip, yes } from "./agency.js";
 import { eventually } from "./cluster.js";
@@ -205,6 +205,32 @@ for (const { way, it, open } of suites) {
     assert.deepEqual([[...hotel.rooms.values()], bank.calls], [["room-2"], 1]);
   });
 
+  it("a model cancels another step's booking only with the tool for that", async ({ hotel, step, tools, run }) => {
+    await run([[harbour], "booked"]);
+    const cancel: Call = ["cancel_effect", { token: (await ledger.standing(step.task)).effects[0]?.token }];
+    const chat = run([[cancel, june], "sorry"], {}, { step: "chat" });
+    await assert.rejects(chat, { code: "unmet" });
+    assert.match(chat.model.heard(), /^cancel_effect: Not done: that belongs to another step/);
+    assert.deepEqual([...hotel.rooms.values()], ["room-1"]);
+    await run([[cancel], "cancelled"], { tools: { ...tools(), cancel_effect: cancelAnyEffect } }, { step: "cancel" });
+    assert.equal(hotel.rooms.size, 0);
+  });
+
+  it("a model's own refund gives it no right to cancel another step's charge", async ({ bank, step, tools, run }) => {
+    await run([[pay], "paid"]);
+    const cancelLast = async (): Promise<Call[]> => [["cancel_effect", { token: (await ledger.standing(step.task)).effects[0]?.token }]];
+    await assert.rejects(run([[["charge", { cents: 80 }]], cancelLast, "sorry"], { tools: tools({}, { purpose: "refund", key: "noise" }) }, { step: "chat" }), { code: "unmet" });
+    assert.equal(bank.rooms.size, 2);
+  });
+
+  it("a model may cancel another step's charge once the room that it was for has gone", async ({ bank, step, tools, run }) => {
+    const changing = { tools: tools({ ifDiffers: "swap" }, { needs: [{ kind: "lodging" }] }) };
+    await run([[harbour, pay], "paid"], changing);
+    const token = (await ledger.standing(step.task)).effects[1]?.token;
+    await run([[station], [["cancel_effect", { token }]], "moved"], changing, { step: "move" });
+    assert.equal(bank.rooms.size, 0);
+  });
+
   it("a tool takes a context, or streams its output", async ({ hotel, bank, step, book, tools, run }) => {
     const bookStay = book();
     const contextual = {
@@ -248,7 +274,7 @@ test("a stream that its reader drops still finishes its step, and a failure to f
   assert.equal(await unmet.response?.text, "booked");
   await eventually(() => errors.length > 0);
   assert.match(String(errors), /still to be done: flight/);
-  const { response, ended } = await streamText(ledger, step, options());
+  const { response, ended } = await streamText(ledger, { ...step, requires: [] }, options());
   void response?.textStream.cancel();
   assert.deepEqual(await ended, { paused: false, result: "booked" });
 });

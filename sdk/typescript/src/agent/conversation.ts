@@ -5,7 +5,7 @@ import { isCode, isForTheModel, LedgerError, must } from "../errors.js";
 import { IfDiffers, TurnCallEnd } from "../gen/intentledger/v1/ledger_pb.js";
 import { follow, Stop } from "../signals.js";
 import { type Ask, wireId } from "./call.js";
-import { type Pause, recallPause, storePause } from "./pause.js";
+import { type Pause, recallPause, storePause, wordingOf } from "./pause.js";
 import type { Member, Turn } from "./turn.js";
 
 /** What a model has been told of an attempt's effects, and what it has left undone. It knows of no framework. */
@@ -14,8 +14,6 @@ export class Conversation {
   readonly stopped = new Stop();
   /** The tokens of the effects that the model counts on. */
   readonly told = new Set<string>();
-  /** The model has made a protected call, or has had to deal with an earlier attempt's. */
-  called: boolean;
   /** The pause that the conversation carries on from. */
   resumed: Pause | undefined;
   /** The tokens of the effects that the briefing showed as standing. */
@@ -25,7 +23,6 @@ export class Conversation {
 
   constructor(readonly attempt: Attempt) {
     follow(this.stopped, attempt.parts.life.signal);
-    this.called = attempt.earlier.length + attempt.cancelledEarlier.length > 0;
   }
 
   /**
@@ -55,7 +52,6 @@ export class Conversation {
 
   neverMade({ tool, ask }: Member): void {
     const { outcomes } = this.attempt.parts;
-    this.called = true;
     for (const plan of ask?.plans ?? []) if (!outcomes.leftUnmade(plan)) outcomes.missed(plan.intent, plan.changes, undefined, plan.slot.terms);
     if (ask?.cancel) outcomes.missed(undefined, ask.cancel);
     else if (!ask) outcomes.malformed.add(tool);
@@ -72,6 +68,7 @@ export class Conversation {
       turnRefused: refused,
       order: members.map(({ id }) => id),
       awaited: members.filter(({ state }) => state === "paused").map(({ id }) => id),
+      shown: members.filter(({ state }) => state === "paused").flatMap(({ id, tool, input }) => [input, asWritten(tool, input)].map((form) => wordingOf(id, tool, form))),
       deferred: members.filter(({ deferred }) => deferred).map(({ id, tool, input }) => ({ id, tool, input: asWritten(tool, input) })),
     }, members.filter(({ state, deferred }) => state === "paused" || deferred));
   }
@@ -113,7 +110,6 @@ export class Conversation {
     for (const token of pause.told) this.told.add(token);
     await Promise.all(resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));
     await this.#restoreDrift();
-    this.called ||= pause.told.length + pause.outcomes.length > 0;
     const begun = await life.fly(undefined, (signal) => life.beginAgain(signal, pause.approval));
     life.seen = this.#resumedView = begun.view;
     return begun;

@@ -34,7 +34,6 @@ export class ModelCall implements ToolCall {
 
   /** The turn judges only the first protected call. The tool's others share its verdict. */
   async admit(ask: Ask, signal: Signal): Promise<TurnRef | undefined> {
-    this.conversation.called = true;
     if (this.life.observed) return undefined;
     const outer = await this.outer?.admit(ask, signal);
     const isFirst = !this.#admitted;

@@ -26,6 +26,8 @@ export interface Memo {
   order: string[];
   /** The ids of those that await a person's approval. */
   awaited: string[];
+  /** The wordings of those calls. The messages that come back with a yes may show another payee. Releases before 0.9.0 stored none. */
+  shown?: string[];
   /** Those that were not sent because another awaits approval. Each input is as the model wrote it. Messages pass through browsers, so they are no source for these. */
   deferred: { id: string; tool: string; input: unknown }[];
 }
@@ -39,6 +41,12 @@ interface StoredMemo extends Omit<Memo, "outcomes"> {
 export interface Pause extends Memo {
   /** The paused turn's id. With none, no approval holds. */
   approval: string | undefined;
+}
+
+/** Names a call as a person is shown it. It survives a trip through JSON, whatever the order of the keys. */
+export function wordingOf(id: string, tool: string, input: unknown): string {
+  const plain: unknown = JSON.parse(JSON.stringify([id, tool, input], (_, value: unknown) => (typeof value === "bigint" ? String(value) : value)));
+  return createHash("sha256").update(json.encode(plain)).digest("hex").slice(0, 32);
 }
 
 /** `waiting` are the calls that the answer decides on. */

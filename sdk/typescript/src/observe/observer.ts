@@ -1,7 +1,7 @@
 // docs/observe-only.md describes what every SDK does in observe-only mode.
 import { create } from "@bufbuild/protobuf";
 import type { Bridge } from "../bridge.js";
-import { invalid, isCode, LedgerError, messageOf, must } from "../errors.js";
+import { isCode, LedgerError, messageOf, must } from "../errors.js";
 import type { Claim, ClaimRequest, ClaimResponse } from "../gen/intentledger/v1/ledger_pb.js";
 import { ImportRequestSchema } from "../gen/intentledger/v1/review_pb.js";
 import { abortable, GRACE_MS, ignore, now, onAbort, type Signal, sleep, within } from "../signals.js";
@@ -109,7 +109,7 @@ export class Observer {
     }).catch((cause: unknown) => {
       throw new LedgerError("unavailable", `observe-only mode could not read what stands: ${messageOf(cause)}`, { cause });
     });
-    if (!preview) throw invalid("observe-only mode needs nodes of 0.8.0 or later: upgrade those first");
+    if (!preview) throw new Error("intentledger: an answer lacks its preview");
     return preview;
   }
 

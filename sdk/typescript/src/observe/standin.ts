@@ -41,7 +41,7 @@ export class StandIn implements Channel {
   async #answer({ request }: Op): Promise<object> {
     switch (request.case) {
       case "begin":
-        return { attempt: { task: request.value.task, step: request.value.step, epoch: 1n } };
+        return { attempt: { task: request.value.task, step: request.value.step, epoch: 1n }, paused: [{ id: request.value.approval, memo: Buffer.from(request.value.approval) }] };
       case "claim":
         return this.#grant(request.value);
       case "claimAll":
@@ -58,7 +58,8 @@ export class StandIn implements Channel {
         if (request.value.resolution === v1.Resolution.CANCEL) throw changeRefused();
         return { claim: this.#callOf(request.value.token).claim };
       case "pauseTurn":
-        return { turn: "0" }; // The ledger takes this for an approval whose id is lost.
+        // No question is stored, so the approval of a guard's is its memo. The ledger takes "0" for an approval whose id is lost.
+        return { turn: Buffer.from(request.value.memo).toString() || "0" };
       case "decide":
         return this.#decide(request.value);
       default:

@@ -4,7 +4,7 @@ import type Stripe from "stripe";
 import type { Amended } from "../claim.js";
 import type { Order } from "../effect.js";
 import { Declined, invalid } from "../errors.js";
-import { Pending } from "../pending.js";
+import { Confirmed, Pending } from "../pending.js";
 import { toStripe } from "./units.js";
 
 /** Names a PaymentIntent, or a Refund and its `payment`. The id is empty if there was nothing left to charge. */
@@ -13,7 +13,7 @@ export interface StripeReceipt {
   payment?: string;
 }
 
-export type Made = StripeReceipt | Pending<StripeReceipt>;
+export type Made = StripeReceipt | Pending<StripeReceipt> | Confirmed<StripeReceipt>;
 
 /** Each function throws Declined only if the call has not acted, and never will. */
 export interface Call {
@@ -182,7 +182,7 @@ function refunding(stripe: Stripe, payment: string, amount: number): Call {
   function receiptOf(refund: Stripe.Refund): Made {
     if (hasFailed(refund)) throw new Declined("the refund failed");
     const receipt = { id: refund.id, payment };
-    return refund.status === "succeeded" ? receipt : new Pending(receipt);
+    return refund.status === "succeeded" ? new Confirmed(receipt) : new Pending(receipt);
   }
 
   return {

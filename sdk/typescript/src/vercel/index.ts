@@ -7,7 +7,7 @@ import type { Session } from "./session.js";
 import { subagentHooks } from "./subagents.js";
 
 export type { AgentStep, Ending, Run, StreamedRun } from "./run.js";
-export { cancelEffect, keepEffect, withContext } from "./tools.js";
+export { cancelAnyEffect, cancelEffect, keepEffect, withContext } from "./tools.js";
 
 ai.registerTelemetry(subagentHooks);
 

@@ -1,12 +1,15 @@
 // Runs a call of the AI SDK as an attempt, and decides whether it has finished the step.
 import type { FinishReason, StoppedBy } from "ai";
 import { currentToolCall } from "../agent/call.js";
-import { LedgerError } from "../errors.js";
+import { invalid, LedgerError } from "../errors.js";
 import type { Ledger } from "../ledger.js";
 import type { Step } from "../step.js";
 import { Session } from "./session.js";
 
-export type AgentStep = Step;
+export interface AgentStep extends Step {
+  /** What the step is for, or none if it may only talk. Nothing else shows whether a model that has stopped has done all of its job. */
+  requires: NonNullable<Step["requires"]>;
+}
 
 /** How a run ended. */
 export interface Ending {
@@ -77,6 +80,7 @@ export function stream<Response extends Streamed>(ledger: Ledger, step: AgentSte
 }
 
 async function attempt(ledger: Ledger, step: AgentStep, signal: AbortSignal | undefined, start: Start<Outcome>): Promise<Ending> {
+  if (!(step as Step).requires) throw invalid('say what the step is for, as in requires: [{ kind: "payment" }], or give requires: [] if it may only talk');
   const signals = [step.signal, signal].filter((given) => given !== undefined);
   try {
     const result = await ledger.run({ ...step, signal: signals.length > 1 ? AbortSignal.any(signals) : signals[0] }, async (current) => {
@@ -95,7 +99,7 @@ async function attempt(ledger: Ledger, step: AgentStep, signal: AbortSignal | un
 }
 
 /** Finishes the step if the run is known to have ended normally, and otherwise throws. */
-async function finish(session: Session, { task, step, requires, allowUndone = false }: AgentStep, outcome: Outcome): Promise<unknown> {
+async function finish(session: Session, { task, step, requires }: AgentStep, outcome: Outcome): Promise<unknown> {
   const { text, finishReason, content } = await outcome.finalStep;
   const stoppedBy = await outcome.stoppedBy;
   const whole = finishReason === "stop" || (finishReason === "tool-calls" && stoppedBy !== "model");
@@ -107,11 +111,8 @@ async function finish(session: Session, { task, step, requires, allowUndone = fa
     throw new Paused();
   }
   // The default stopWhen ends a run after one message, which may have booked and not yet paid.
-  if (stoppedBy !== "model" && !requires?.length && !observed) {
+  if (stoppedBy !== "model" && requires.length === 0 && !observed) {
     throw new LedgerError("unmet", `stopWhen ended the run before the model did, so ${task}/${step} is not finished: raise its limit, or name what it must do in the step's requires`);
-  }
-  if (!session.conversation.called && !requires && !allowUndone && !observed) {
-    throw new LedgerError("unmet", `the model made no protected call, so ${task}/${step} is not finished: give the step its requires, or requires: [] if it may only talk`);
   }
   return session.conversation.finish(session.settings.output ? await outputOf(outcome, observed) : text);
 }

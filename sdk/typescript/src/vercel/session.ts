@@ -3,6 +3,7 @@ import { ADVICE } from "../advice.js";
 import { currentToolCall } from "../agent/call.js";
 import { Conversation } from "../agent/conversation.js";
 import { ModelCall } from "../agent/modelcall.js";
+import { wordingOf } from "../agent/pause.js";
 import { type Member, Turn, withheld } from "../agent/turn.js";
 import type { Attempt } from "../attempt.js";
 import { LedgerError } from "../errors.js";
@@ -104,13 +105,14 @@ export class Session {
       if (approved) this.#approved.add(call.toolCallId);
       else this.#blocked.set(call.toolCallId, "rejected");
     }
-    const { approval, marks = [], order = [], awaited = [], deferred = [], turnRefused } = this.conversation.resumed ?? {};
+    const { approval, marks = [], order = [], awaited = [], shown = [], deferred = [], turnRefused } = this.conversation.resumed ?? {};
     // Without its pause, nobody knows what had been booked when the approval was asked for.
     const isOfPause = answered.every(({ approvalId }) => marks.includes(approvalId));
     const onRecord = approval !== undefined && isOfPause && answered.every(({ call }) => order.includes(call.toolCallId));
+    const asShown = answered.every(({ call, approved }) => !approved || shown.includes(wordingOf(call.toolCallId, call.toolName, call.input)));
     // The AI SDK runs the calls that the last message approves, whatever became of the turn's other questions.
     const whole = awaited.every((id) => answered.some(({ call }) => call.toolCallId === id));
-    if (!onRecord) this.#refusal = new LedgerError("withheld", "not sent, because no pause of this step asked for its approval", { advice: ADVICE.unknownApproval });
+    if (!onRecord || !asShown) this.#refusal = new LedgerError("withheld", "not sent, because no pause of this step asked for its approval", { advice: ADVICE.unknownApproval });
     else if (turnRefused) this.#refusal = withheld();
     else if (!whole) this.#refusal = new LedgerError("withheld", "not sent, because the turn's approvals were not answered together", { advice: ADVICE.partlyApproved });
     this.#approval = approval;

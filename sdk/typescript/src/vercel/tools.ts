@@ -5,6 +5,8 @@ import { currentToolCall } from "../agent/call.js";
 import { ModelCall } from "../agent/modelcall.js";
 import type { CallOptions } from "../attempt.js";
 import { invalid } from "../errors.js";
+import { readEffects } from "../reads.js";
+import { readTask } from "../task.js";
 import { foresight } from "../tool.js";
 
 /** The `execute` functions of the tools that keep or cancel, with which they do. */
@@ -41,11 +43,29 @@ export const keepEffect = resolvingTool(
   },
 );
 
-/** Lets the model cancel any effect of the task. A run has it only if it is among its tools. */
-export const cancelEffect = resolvingTool("cancel", "Cancel a booking or other action of this task, given its token.", {}, async ({ token }, call) => {
-  const claim = await call.conversation.attempt.cancel(token);
-  return `No longer stands: ${describe(claim)}`;
+/** Lets the model cancel an effect of its own step, or one whose base has gone. A run has it only if it is among its tools. */
+export const cancelEffect = resolvingTool("cancel", "Cancel a booking or other action of this step, given its token.", {}, async ({ token }, call) => {
+  if (await isOfAnotherStep(call, token)) throw invalid("that belongs to another step, and this one may cancel only its own. Leave it, and tell the user");
+  return cancel({ token }, call);
 });
+
+/** Lets the model cancel any effect of the task. It is for a step whose job is to cancel. */
+export const cancelAnyEffect = resolvingTool("cancel", "Cancel a booking or other action of this task, given its token.", {}, cancel);
+
+async function cancel({ token }: Resolution, call: ModelCall): Promise<string> {
+  return `No longer stands: ${describe(await call.conversation.attempt.cancel(token))}`;
+}
+
+/** A cancel undoes a whole sale, so a refund of another step's charge belongs to that step. */
+async function isOfAnotherStep({ life }: ModelCall, token: string): Promise<boolean> {
+  if (life.observed) return false; // It cancels nothing.
+  const { bridge, ref, signal } = life;
+  const [effects, { open }] = await Promise.all([readEffects(bridge, ref.task, 0, signal), readTask(bridge, ref.task, signal)]);
+  const claims = new Map([...effects.map(({ claim }) => claim), ...open].map((claim) => [claim.token, claim]));
+  const named = claims.get(token);
+  const isUnfounded = open.some((claim) => claim.token === token && claim.unfounded);
+  return named !== undefined && !isUnfounded && (claims.get(named.sale) ?? named).step !== ref.step;
+}
 
 /**
  * Makes an `execute` from a protected tool whose arguments come from the model's input and the tool's context.

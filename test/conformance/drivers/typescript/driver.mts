@@ -2,17 +2,17 @@
 // `npm run conformance` in sdk/typescript builds and runs it.
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
-import { type Attempt, type Basis, type Claim, Declined, type Effect, EndedAtProvider, fencingCheck, type Finding, type FollowUp, type Grant, idempotentCheck } from "intentledger";
+import { type Attempt, type Basis, type Claim, Confirmed, Declined, type Effect, EndedAtProvider, fencingCheck, type Finding, type FollowUp, type Grant, idempotentCheck } from "intentledger";
 import { Ledger, LedgerError, nights, Pending, type Policy, type Provider, type Purpose, type ReportOutcome, type Step } from "intentledger";
 
 type Text = "op" | "attempt" | "task" | "step" | "kind" | "provider" | "request" | "receipt" | "key" | "value" | "token" | "outcome" | "subjects";
 type OptionalText = "subject" | "budget" | "result" | "check_in" | "check_out" | "error" | "fail" | "requires" | "requires_subject" | "requires_in" | "requires_out" | "cancel" | "corrects";
 type MoneyText = "currency" | "of" | "input" | "approval";
-type TripText = "needs" | "needs_kind" | "replaces" | "amends" | "guard";
+type TripText = "needs" | "needs_kind" | "replaces" | "amends" | "guard" | "ask" | "needs_token";
 type OptionalNumber = "pending_check_ms" | "charged" | "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms" | "version" | "key_life_ms" | "margin_ms" | "within_ms";
 type Command = Record<Text, string> &
   Record<"id" | "n" | "target" | "ms" | "limit" | "calls", number> &
-  Partial<Record<OptionalText | TripText | MoneyText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen" | "pending" | "priced" | "leave_unfounded" | "allow_undone" | "releases_rest" | "failed" | "nothing_to_undo", boolean>> & {
+  Partial<Record<OptionalText | TripText | MoneyText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen" | "pending" | "priced" | "leave_unfounded" | "allow_undone" | "releases_rest" | "failed" | "nothing_to_undo" | "in_loop" | "rollback", boolean>> & {
     if_differs?: Policy;
     on_loss?: "cancel";
     purpose?: Purpose;
@@ -68,12 +68,16 @@ function effectOf(c: Command): Effect<string> {
     ...(c.priced && { amount: ({ total }: Basis) => total, request: ({ needs }: Basis) => receipts(needs).join() }),
     intent: { kind, subject, span: spanOf(c.check_in, c.check_out) },
     ifDiffers: c.if_differs,
+    inLoop: c.in_loop,
+    rollback: c.rollback,
     needs: [...(c.needs ? [c.needs] : []), ...(c.needs_kind ? [{ kind: c.needs_kind }] : [])],
     onLoss: c.on_loss,
     signal: abort.signal,
-    async before() {
+    async before(attempt) {
       if (c.fail === "guard") throw new OwnError();
       if (c.guard === "wait") await ask({ ask: "wait", id });
+      if (c.guard === "pause") await attempt.pause("manager");
+      if (c.ask) await attempt.ask(c.ask);
     },
     async call(grant) {
       if (c.fail === "unread") {
@@ -114,10 +118,10 @@ async function performAll(attempt: Attempt, c: Command): Promise<object> {
 function chore(kind: string, readsAmended = true) {
   // The harness also answers unfittingly, on purpose.
   return async (claim: Claim) => {
-    const { provider, token, request } = claim;
+    const { provider, token, request, cancelKey: key } = claim;
     const amended = readsAmended ? claim.amended.map((earlier) => earlier.token) : [];
-    const { outcome, receipt } = await ask({ ask: kind, provider, token, request, amended });
-    return (outcome === "pending" ? { outcome: "exists", receipt, pending: true } : { outcome, receipt }) as never;
+    const { outcome, receipt } = await ask({ ask: kind, provider, token, request, amended, key });
+    return (outcome === "pending" || outcome === "confirmed" ? { outcome: "exists", receipt, pending: outcome === "pending" } : { outcome, receipt }) as never;
   };
 }
 
@@ -127,6 +131,7 @@ function checkOf({ kind, provider, key_life_ms, margin_ms }: Command): Provider[
     const { outcome, receipt } = await ask({ ask: "check", provider, token, request });
     if (outcome === "ended") throw new EndedAtProvider();
     if (outcome === "pending") return [new Pending(receipt)];
+    if (outcome === "confirmed") return [new Confirmed(receipt)];
     return outcome === "exists" ? [receipt] : [];
   };
   const repeat = async (request: unknown, { token }: { token: string }) => (await ask({ ask: "repeat", provider, token, request })).receipt;
@@ -136,7 +141,7 @@ function checkOf({ kind, provider, key_life_ms, margin_ms }: Command): Provider[
 
 function providerOf(c: Command): Provider {
   const settings = { name: c.provider, lateCallBoundMs: c.late_call_bound_ms, version: c.version, choreTimeoutMs: c.chore_timeout_ms, pendingCheckMs: c.pending_check_ms };
-  return { ...settings, check: checkOf(c), nothingToUndo: c.nothing_to_undo, cancel: c.cancel === "none" || c.nothing_to_undo ? undefined : chore("cancel", c.cancel !== "part") };
+  return { ...settings, check: checkOf(c), needsToken: c.needs_token === "yes", nothingToUndo: c.nothing_to_undo, cancel: c.cancel === "none" || c.nothing_to_undo ? undefined : chore("cancel", c.cancel !== "part") };
 }
 
 async function onLedger(c: Command): Promise<object | undefined> {
@@ -156,7 +161,7 @@ async function onLedger(c: Command): Promise<object | undefined> {
     }
     case "one_call": {
       const effect = effectOf(c);
-      return { result: await ledger.perform(stepOf(c), { ...effect, before: c.fail === "guard" ? effect.before : undefined }) };
+      return { result: await ledger.perform(stepOf(c), { ...effect, before: c.fail === "guard" || c.guard === "pause" || c.ask ? effect.before : undefined }) };
     }
     case "set_task": {
       const { budget, currency, version } = c;
@@ -253,7 +258,7 @@ async function onAttempt(c: Command): Promise<object | undefined> {
       await attempt.keep(c.token, { needs: c.needs ? [c.needs] : undefined });
       return;
     case "cancel":
-      await attempt.cancel(c.token);
+      await attempt.cancel(c.token, { rollback: c.rollback });
       return;
     default:
       throw new Error(`unknown op ${c.op}`);
@@ -272,7 +277,7 @@ function failure(error: unknown): object {
   if (!(error instanceof LedgerError)) return reply;
   if (error.undone) undone = error;
   const ofUndone = error.undone && { result: error.undone.result, undone: receipts(error.claims) };
-  return { ...reply, ...ofUndone, advice: error.advice ?? "", cancelled: error.cancelled?.receipt, standing: receipts(error.standing) };
+  return { ...reply, ...ofUndone, approval: error.approval, key: error.key, advice: error.advice ?? "", cancelled: error.cancelled?.receipt, standing: receipts(error.standing) };
 }
 
 for await (const line of createInterface({ input: process.stdin })) {

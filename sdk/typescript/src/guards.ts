@@ -1,0 +1,113 @@
+// The guards of an attempt's calls, and the questions that it asks a person.
+//
+// A guard that looked at its step's approval could not be told from one that only checks a limit, so a room's yes could pay for a
+// flight. A guard therefore calls `ask` in every run. A question's memo names its call, and those that were approved on the way to it.
+import { AsyncLocalStorage } from "node:async_hooks";
+import { createHash, randomUUID } from "node:crypto";
+import { toolCallOf } from "./agent/call.js";
+import type { Attempt } from "./attempt.js";
+import { notPerformed } from "./caller.js";
+import type { Claimer } from "./claimer.js";
+import { json } from "./codec.js";
+import type { Effect } from "./effect.js";
+import { Declined, invalid, isCode, LedgerError, must } from "./errors.js";
+import { type BeginResponse, Guard } from "./gen/intentledger/v1/ledger_pb.js";
+import type { Journal } from "./journal.js";
+import type { Flight, Life } from "./life.js";
+import type { Line } from "./line.js";
+import { digestOf, type Plan, type Slot } from "./plan.js";
+import { pausedCalls } from "./question.js";
+import { abortable, ignore } from "./signals.js";
+
+interface Running {
+  readonly life: Life;
+  readonly flight: Flight;
+  /** Those of a batch, or one. */
+  readonly plans: readonly Plan[];
+  hasYes: boolean;
+}
+
+/** The ledger's limit on the calls of a question. */
+const MAX_CALLS = 256;
+
+const running = new AsyncLocalStorage<Running>();
+
+export class Guards {
+  /** Names the calls that the step's approval covers. */
+  readonly #approved: string[];
+  /** An attempt asks only one question, so that no approval can be taken for the answer to another. */
+  #asking: Promise<never> | undefined;
+
+  constructor(
+    private readonly attempt: Attempt,
+    private readonly life: Life,
+    begun: BeginResponse,
+    private readonly journal: Journal,
+    private readonly claimer: Claimer,
+    private readonly line: Line,
+  ) {
+    const memo = begun.paused.find(({ id }) => id === life.step.approval)?.memo;
+    const { approved } = ((memo && json.decode(memo)) ?? {}) as { approved?: unknown };
+    this.#approved = Array.isArray(approved) ? approved.map(String) : [];
+  }
+
+  /** Returns if the guard lets its call go. */
+  async run(flight: Flight, work: Pick<Effect<unknown>, "before">, plans: readonly Plan[]): Promise<void> {
+    const guard = { life: this.life, flight, plans, hasYes: false };
+    const answer = await abortable(running.run(guard, async () => await work.before?.(this.attempt)), flight).catch((cause: unknown) => {
+      // Bare, it could pass through an enclosing call and void that one's claim.
+      throw cause instanceof Declined ? notPerformed(cause) : cause;
+    });
+    // A guard that passes a person's answer on must not let a no through, however that is spelt.
+    if (answer === false) throw notPerformed(new Declined("it was not approved"));
+    if (answer !== true && answer !== undefined) throw invalid(`before must return true, false or nothing, not ${answer === null ? "null" : `this ${typeof answer}`}`);
+    if (!toolCallOf(this.life)) flight.guard = this.#approved.length > 0 && !guard.hasYes ? Guard.ASKED_NOBODY : Guard.PASSED;
+  }
+
+  async pause(key: string): Promise<never> {
+    if (running.getStore()?.life === this.life) throw invalid("a guard cannot pause: have it call attempt.ask(key) in every run, which returns once its own call has a yes");
+    return this.#pause(key);
+  }
+
+  async ask(key: string): Promise<void> {
+    const guard = running.getStore();
+    if (guard?.life !== this.life) throw invalid("ask is for the `before` of a call. To ask about a whole step, use pause");
+    const slots = await Promise.all(guard.plans.map((plan) => this.#priced(guard.flight, plan)));
+    const name = createHash("sha256").update(JSON.stringify([key, ...slots.map((slot) => digestOf(slot, slot.intent, slot.terms))])).digest("hex").slice(0, 32);
+    if (!this.#approved.includes(name)) {
+      await this.#refuseIfOutdated(guard);
+      await (this.#asking ??= this.#pause(key, guard.plans, json.encode({ approved: [...this.#approved, name] })));
+    }
+    guard.hasYes = true;
+    guard.flight.approved = slots[0];
+  }
+
+  /** A payee may be in a request that is worked out from the needs, so a question is about the whole priced call. */
+  async #priced(flight: Flight, { slot, price }: Plan): Promise<Slot> {
+    return price ? price(await this.claimer.needsOf(flight, slot)) : slot;
+  }
+
+  /** A new question would keep the view of the last, so no yes could carry out a call whose needs have changed since then. */
+  async #refuseIfOutdated({ flight, plans }: Running): Promise<void> {
+    for (const { slot } of plans.filter((plan) => this.life.step.approval !== undefined && !plan.price && plan.slot.needs?.length)) {
+      const answer = await this.life.send("claim", { ...slot, claimId: randomUUID(), seen: flight.seen, dry: {} }, flight);
+      if (isCode(answer, "stale")) throw answer;
+    }
+  }
+
+  async #pause(key: string, asked: readonly Plan[] = [], memo?: Uint8Array): Promise<never> {
+    const { life } = this;
+    const { turn } = await life.fly(undefined, async (flight) => {
+      await this.journal.flush(flight);
+      // The calls beside it are named too, or the ledger would take one that overtakes it for a change of mind.
+      const plans = [...new Set([...asked, ...this.line.guarded])].slice(0, MAX_CALLS);
+      const calls = await pausedCalls(life, flight, plans.map((plan) => ({ ask: { plans: [plan] } })));
+      return must(await life.send("pauseTurn", { key: `pause ${key}`, calls, memo, seen: flight.seen }, flight));
+    });
+    const paused = new LedgerError("paused", `${life.ref.task}/${life.ref.step} waits for an approval`, { approval: turn, key });
+    // In a guard, this reaches the caller as the error of the guard's call.
+    const released = life.release(paused).catch(ignore);
+    if (!this.line.isInCall) await released;
+    throw paused;
+  }
+}
