@@ -8,7 +8,7 @@ A model tester found it. A flight of 200, whose guard only checks a limit, came 
 
 **Fix.** A cheaper call of another kind goes. One of the same kind, or no cheaper, is still STALE if it comes first. The ledger sees the same in a run that has chosen it in the approved call's place, and paying that is worse. Such code must make the approved call first.
 
-Tests: "a cheaper call of another kind may overtake the approved one" in `approvals.test.ts`.
+Tests: "a dearer call whose guard only checks a limit may overtake the approved one" in `guards.test.ts`.
 
 **The rest.** A guard now [always calls `ask`](../named-answers.md). One that has not asked is known to be a limit, so its call goes in any order.
 Before that, granting any guarded call of another kind was tried, and paid for calls that nobody was asked about.

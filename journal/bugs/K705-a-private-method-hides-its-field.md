@@ -8,4 +8,4 @@ A model tester found it on real nodes. A request's `#hotel` was read only by a `
 
 **Fix.** A class is refused if it both calls such a method and writes a private field. One with only public data still goes.
 
-**Test.** "a request whose method reads a private field through a private method is refused" in `doubts.test.ts`.
+**Test.** "an instance of a class is a request only if it has a toJSON" in `doubts.test.ts`.

@@ -17,4 +17,4 @@ and the name under which an agent offers it beside a namesake. TypeScript's is t
 
 **What is left** is [P36](P36-tools-that-differ-only-in-data.md).
 
-**Tests.** `tools.txt`, `test_variants.py`, and "two tools with equal arguments and no names do not pass for each other, also to an observer".
+**Tests.** `tools.txt`, `test_variants.py`, and "two tools with equal arguments do not pass for each other, also to an observer".

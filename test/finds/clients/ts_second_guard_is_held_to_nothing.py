@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A TypeScript step books a room and a flight in parallel, and each pauses in its guard. Both pauses give one approval.
+"""A TypeScript step books a room and a flight in parallel, and each asks in its guard.
 By the yes, the flight's quote has risen from 200 to 900.
 
-Right: the flight is stale. In the control it is the room that rises."""
+Right: the flight is not booked. In the control it is the room that rises."""
 
 from lib.rig import main
 

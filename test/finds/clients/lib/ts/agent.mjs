@@ -101,7 +101,7 @@ const scenes = {
   async at_its_limit() {
     const options = optionsOf(JOB, [[["book", {}]], [["pay", {}]]]);
     delete options.stopWhen;
-    const ending = await outcome(generateText(ledger, { task: "trip", step: "chat", allowUndone: !control }, options));
+    const ending = await outcome(generateText(ledger, { task: "trip", step: "chat", requires: [], allowUndone: !control }, options));
     say("run", { ...ending, result: ending.result?.result });
   },
 };

@@ -32,7 +32,7 @@ export async function connect(observeOnly = false) {
   for (const provider of [
     { name: "hotel", cancel, check: fencingCheck(({ token }) => post("bar", { token })) },
     { name: "bank", cancel, check: idempotentCheck({ keyLifetimeMs: 86_400_000, repeat: send, search, isStoredDecline: (error) => error instanceof Declined }) },
-    { name: "air", cancel, check: lookupCheck(search), lateCallBoundMs: 8_000 },
+    { name: "air", cancel, check: lookupCheck(search), lateCallBoundMs: 8_000, needsToken: true },
   ]) {
     await ledger.setProvider(provider);
     ledger.serve(provider);

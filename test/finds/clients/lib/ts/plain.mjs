@@ -29,14 +29,13 @@ const scenes = {
 
   async two_guards() {
     const quotes = { lodging: 200, flight: 200 };
-    let approval;
     async function work(attempt) {
-      const before = () => approval !== undefined || attempt.pause("trip");
+      const before = () => attempt.ask("trip");
       const ends = await Promise.allSettled(Object.entries(quotes).map(([kind, amount]) => ledger.protect({ ...room, name: kind, intent: { kind }, amount, before })({})));
       console.error(" ", ends.map(({ status, reason }) => reason?.approval ?? reason?.code ?? status));
       for (const { reason } of ends) if (reason) throw reason;
     }
-    ({ approval } = await outcome(ledger.run(step, work)));
+    const { approval } = await outcome(ledger.run(step, work));
     quotes[control ? "lodging" : "flight"] = 900;
     return ledger.run({ ...step, approval }, work);
   },

@@ -5,11 +5,11 @@ import { connect, outcome, say, send } from "./kit.mjs";
 const ledger = await connect(process.argv.includes("observe"));
 const intentOf = ({ kind, subject, span }) => ({ kind, subject, span: span && { from: span[0], to: span[1] } });
 
-async function perform(attempt, trip, { intent, provider, purpose, key, of, budget, amount, what = "", needs, ...call }, approval) {
+async function perform(attempt, trip, { intent, provider, purpose, key, of, budget, amount, what = "", needs, ...call }) {
   const request = { trip, what };
   const effect = { intent: intentOf(intent), provider, purpose, key, of, budget, request, currency: "usd", needs: needs?.map(intentOf) };
   Object.assign(effect, { ifDiffers: call.if_differs, releasesRest: call.releases_rest, call: (grant) => send(request, grant) });
-  if (call.guard && !approval) effect.before = () => attempt.pause(call.guard);
+  if (call.guard) effect.before = () => attempt.ask(call.guard);
   return attempt.perform({ ...effect, amount: amount === "total" ? ({ total }) => total : (amount ?? undefined) });
 }
 
@@ -19,7 +19,7 @@ function run({ task, step, calls, lease, patience, takeover, approval }) {
     async function make(call) {
       if (call.dies) process.kill(process.pid, "SIGKILL");
       if (call.pause) return attempt.pause(call.pause);
-      if (call.cancel === undefined) return perform(attempt, task, call, approval);
+      if (call.cancel === undefined) return perform(attempt, task, call);
       if (made[call.cancel]) await attempt.cancel(made[call.cancel].claim.token);
     }
     for (const call of calls) made.push(await (call.caught ? make(call).catch(() => null) : make(call)));
