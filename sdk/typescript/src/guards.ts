@@ -30,6 +30,9 @@ interface Running {
 /** The ledger's limit on the calls of a question. */
 const MAX_CALLS = 256;
 
+/** The words of a question may be longer than the ledger lets a name be. */
+const MAX_KEY = 200;
+
 const running = new AsyncLocalStorage<Running>();
 
 export class Guards {
@@ -73,7 +76,7 @@ export class Guards {
     const guard = running.getStore();
     if (guard?.life !== this.life) throw invalid("ask is for the `before` of a call. To ask about a whole step, use pause");
     const slots = await Promise.all(guard.plans.map((plan) => this.#priced(guard.flight, plan)));
-    const name = createHash("sha256").update(JSON.stringify([key, ...slots.map((slot) => digestOf(slot, slot.intent, slot.terms))])).digest("hex").slice(0, 32);
+    const name = sha256(JSON.stringify([key, ...slots.map((slot) => digestOf(slot, slot.intent, slot.terms))]));
     if (!this.#approved.includes(name)) {
       await this.#refuseIfOutdated(guard);
       await (this.#asking ??= this.#pause(key, guard.plans, json.encode({ approved: [...this.#approved, name] })));
@@ -102,7 +105,7 @@ export class Guards {
       // The calls beside it are named too, or the ledger would take one that overtakes it for a change of mind.
       const plans = [...new Set([...asked, ...this.line.guarded])].slice(0, MAX_CALLS);
       const calls = await pausedCalls(life, flight, plans.map((plan) => ({ ask: { plans: [plan] } })));
-      return must(await life.send("pauseTurn", { key: `pause ${key}`, calls, memo, seen: flight.seen }, flight));
+      return must(await life.send("pauseTurn", { key: `pause ${Buffer.byteLength(key) > MAX_KEY ? sha256(key) : key}`, calls, memo, seen: flight.seen }, flight));
     });
     const paused = new LedgerError("paused", `${life.ref.task}/${life.ref.step} waits for an approval`, { approval: turn, key });
     // In a guard, this reaches the caller as the error of the guard's call.
@@ -110,4 +113,8 @@ export class Guards {
     if (!this.line.isInCall) await released;
     throw paused;
   }
+}
+
+function sha256(text: string): string {
+  return createHash("sha256").update(text).digest("hex").slice(0, 32);
 }

@@ -31,7 +31,7 @@ const changes: Record<string, Partial<Effect<string>>> = {
   "more nights": { intent: nights(1, 7) },
   "other nights": { intent: nights(5, 7) },
   "a cabin": { intent: { kind: "cabin" } },
-  "another question": { before: (attempt) => attempt.ask("And may I keep the card?") },
+  "another question": { before: (attempt) => attempt.ask(`And may I keep the card? ${"Small print. ".repeat(30)}`) },
 };
 for (const [name, change] of Object.entries(changes)) {
   for (const observeOnly of [false, true]) {
