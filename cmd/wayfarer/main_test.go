@@ -158,6 +158,14 @@ func TestHoldsCapturesAndRefunds(t *testing.T) {
 	}
 }
 
+func TestLoopsAndRollbacksLoseNoItem(t *testing.T) {
+	t.Parallel()
+	o := run(t, "testdata/loops.json", "--random-faults", "2s")
+	if o.mustBeClean(t); min(o.Drawn.Compensated, o.Drawn.Voided, o.Drawn.Crashes) == 0 {
+		t.Error(o.output)
+	}
+}
+
 func TestTripsThatShareCardsAndTravellers(t *testing.T) {
 	t.Parallel()
 	o := run(t, "testdata/accounts.json", "--random-faults", "2s")

@@ -172,6 +172,15 @@ var scenes = map[string]verdict{
 	}},
 	"a late effect that is cancelled": {budget: 100, play: func(s *scene) { s.late(agency, true); s.undoA(agency) }},
 
+	"a loop that is done without an item, or with one that it rolled back": {want: counts{audit.Lost: 2}, play: func(s *scene) {
+		s.effect("A", audit.Intent{First: 1})
+		s.effect("B", audit.Intent{First: 2})
+		s.cancelA(true)
+		s.finish()
+		for item := range int64(3) {
+			s.add("", audit.Event{What: audit.Relied, Intent: audit.Intent{First: item + 1}})
+		}
+	}},
 	"a late effect that stays":  {want: counts{audit.Strays: 1}, play: func(s *scene) { s.late(agency, true) }},
 	"late, but from no zombie":  {want: counts{audit.Duplicates: 1}, play: func(s *scene) { s.late(agency, false); s.undoA(agency) }},
 	"late at a fencing airline": {want: counts{audit.Duplicates: 1}, play: func(s *scene) { s.late(air, true); s.undoA(air) }},

@@ -134,3 +134,12 @@ func (j *judge) checkLost(f *Final) {
 		}
 	}
 }
+
+// checkRelied finds an item that a finished step has gone without, as a loop may without one that was declined.
+func (j *judge) checkRelied() {
+	for _, e := range j.relied {
+		if !slices.ContainsFunc(j.bookings, func(b *booking) bool { return b.intent == e.Intent && b.standing() }) {
+			j.find(Lost, []Step{e.Step}, "step %s is done, but its item %s does not stand", e.Step, e.Intent)
+		}
+	}
+}

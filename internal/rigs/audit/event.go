@@ -65,6 +65,7 @@ const (
 	Wanted    // by a retry: Provider, Intent, Amount
 	Parked    // Token: the claim that it waits behind
 	Unfounded // the attempt may not finish until it has put the charge right
+	Relied    // Intent: the step is done, and its caller counts on that
 
 	// A request to the ledger, first sent at Since and over at At: Step, Epoch and Outcome.
 	// One that returned a claim has its Token, State and Seq.
@@ -89,7 +90,7 @@ const (
 )
 
 var whatNames = [...]string{
-	"due", "crashed", "paused", "woke", "wanted", "parked", "unfounded",
+	"due", "crashed", "paused", "woke", "wanted", "parked", "unfounded", "relied",
 	"begin", "reopen", "claim", "commit", "adopt", "cancel", "finish", "inherited", "saw", "read",
 	"booked", "undone", "confirmed", "failed", "missed", "called",
 }

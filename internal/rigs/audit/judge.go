@@ -18,6 +18,7 @@ type judge struct {
 	claims   map[Token]*claim
 	bookings []*booking // in the order in which they were made
 	reads    []Event
+	relied   []Event
 	list     []Entry // what all consistent reads are prefixes of
 
 	paid bool // a payment step was due
@@ -112,6 +113,8 @@ func newJudge(opt *Options, t *task) *judge {
 			if c.step = e.Step; e.Seq == 0 {
 				c.uncommittedAtEpoch = max(c.uncommittedAtEpoch, e.Epoch)
 			}
+		case Relied:
+			j.relied = append(j.relied, *e)
 		case read:
 			j.reads = append(j.reads, *e)
 		case Booked:
@@ -248,6 +251,7 @@ func (j *judge) decide(f *Final) *judge {
 	j.checkBudget()
 	j.checkStrays(open, parked)
 	j.checkLost(f)
+	j.checkRelied()
 	j.checkSwaps()
 	j.checkMoney(open, parked)
 	j.checkRefunds()

@@ -19,7 +19,7 @@ const (
 	// to a parked step.
 	Strays
 	// Commits that are not listed at the end, were never made, were cancelled unasked or before their swap was final, or have
-	// failed and are still listed; and epochs granted as if an acknowledged Begin or Finish had not happened.
+	// failed and are still listed; items that a finished loop lacks; and epochs granted as if an acknowledged Begin or Finish had not happened.
 	Lost
 	// Effects that took the standing amounts above the budget.
 	Overspend

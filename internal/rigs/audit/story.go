@@ -88,6 +88,8 @@ func (o *Options) describe(e *Event) string {
 		return fmt.Sprintf("%s %s", who, e.What)
 	case Wanted:
 		return fmt.Sprintf("%s wants %s at %s", who, e.Intent, provider)
+	case Relied:
+		return fmt.Sprintf("%s is done, and counts on %s", e.Step, e.Intent)
 	case Parked:
 		return fmt.Sprintf("%s parked behind %s", who, e.Token)
 	case Unfounded:

@@ -8,7 +8,7 @@ import (
 // isOneCall reports whether the attempt knows its one call from the start, as a queue's job does. It then neither thinks nor decides.
 func (a *attempt) isOneCall() bool {
 	d := a.step.dice.Fork(forOneCall)
-	return len(a.wants) == 1 && d.Chance(a.step.trip.shape.OneCall)
+	return len(a.wants) == 1 && a.loop == nil && d.Chance(a.step.trip.shape.OneCall)
 }
 
 func (a *attempt) beginOnce(step client.Step) (*client.Attempt, error) {

@@ -85,6 +85,10 @@ func (w *Workload) read(o *object) {
 			s.TripsPerCard, s.Limit = o.count("trips_per_card", 1, 1, maxCount), int64(o.count("limit", maxCount, 0, maxCount))
 		}
 	})
+	hasPlainSteps := slices.ContainsFunc(w.Shapes, func(s Shape) bool { return s.Loop+s.Rollback > 0 })
+	if hasPlainSteps && (w.HasWholeTrips() || w.Sharing.Cards+w.Sharing.TripsPerTraveller > 0) {
+		o.reject("trips", "loop and rollback cannot go with pay, change, pending or accounts, which may take an item away")
+	}
 	o.child("crash", w.Crash.read)
 	o.child("pause", func(o *object) {
 		w.Pause.read(o)
@@ -131,6 +135,8 @@ func (w *Workload) readShape(o *object) {
 		Refund:        o.chance("refund", 0),
 		Change:        o.chance("change", 0),
 		OneCall:       o.chance("one_call", 0),
+		Loop:          o.chance("loop", 0),
+		Rollback:      o.chance("rollback", 0),
 		SharedTasks:   o.count("shared_tasks", 0, 0, maxParts),
 		DecisionBytes: o.counts("decision_bytes", 256, 0, maxPayload),
 		RequestBytes:  o.counts("request_bytes", 256, 0, maxPayload),
@@ -152,6 +158,9 @@ func (w *Workload) readShape(o *object) {
 	}
 	if s.SharedTasks > 0 && s.Pay+s.Change > 0 {
 		o.reject("shared_tasks", "it cannot go with pay (%v) or change (%v), which take a task to be one trip", s.Pay, s.Change)
+	}
+	if s.Loop+s.Rollback > 0 && s.Nights+s.Budget+s.Contend > 0 {
+		o.reject("nights", "it must be 0 with loop or rollback, like budget (%v) and contend (%v), since each item is then a name that must stand", s.Budget, s.Contend)
 	}
 	w.Shapes = append(w.Shapes, s)
 }

@@ -61,6 +61,7 @@ type Shape struct {
 	Fanout, Steps, Effects                   Counts
 	Think, Gap                               Times
 	Nights, Budget, Contend                  float64
+	Loop, Rollback                           float64
 	Hold, Refund                             float64
 	Pay, Change, OneCall                     float64
 	SharedTasks                              int
