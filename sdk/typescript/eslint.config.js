@@ -3,7 +3,7 @@ import js from "@eslint/js";
 import { defineConfig } from "eslint/config";
 import tseslint from "typescript-eslint";
 
-export default defineConfig({ ignores: ["**/.venv", "**/.temporal", "**/console", "**/dist", "**/build", "**/src/gen"] }, js.configs.recommended, {
+export default defineConfig({ ignores: ["**/.venv", "**/.temporal", "**/console", "**/dist", "**/build", "**/src/gen", "test/cases"] }, js.configs.recommended, {
   files: ["test/finds/**/*.mjs"],
   languageOptions: {
     globals: Object.fromEntries(["AbortController", "AbortSignal", "ReadableStream", "console", "fetch", "process", "setTimeout"].map((name) => [name, "readonly"])),
