@@ -25,12 +25,18 @@ PROVIDERS = [*hotels.PROVIDERS, BANK]
 
 
 def payment(before: Callable[..., object] | None = None) -> Callable[..., str]:
-    room = Intent("lodging")
-
-    @protect(provider=BANK, intent=Intent("payment"), amount=lambda hotel: CENTS[hotel], needs=[room], before=before)
+    @protect(
+        provider=BANK,
+        intent=Intent("payment"),
+        purpose="charge",
+        currency="usd",
+        amount=lambda hotel: CENTS[hotel],
+        needs=[Intent("lodging")],
+        before=before,
+    )
     def pay(grant: Grant, hotel: str) -> str:
         """Charge the traveller for the hotel that is booked."""
-        return _charge(grant.token, CENTS[hotel])
+        return _charge(grant.token, grant.amount)
 
     return pay
 

@@ -75,7 +75,7 @@ def _cancel(claim: Claim) -> Finding:
 
 PROVIDERS = [
     Provider("fencing", check=checks.fencing(_find), cancel=_cancel),
-    Provider("lookup", check=checks.lookup(_find), cancel=_cancel, late_call_bound=30),
+    Provider("lookup", check=checks.lookup(_find), cancel=_cancel, late_call_bound=30, needs_token=True),
 ]
 
 

@@ -22,7 +22,7 @@ def cancel(record):
 
 
 find = il.checks.lookup(lambda record: books.get(record.token))
-agency = il.Provider("agency", check=find, cancel=cancel, late_call_bound=60)
+agency = il.Provider("agency", check=find, cancel=cancel, late_call_bound=60, needs_token=True)
 ledger = il.Ledger()
 ledger.set_provider(agency)
 ledger.serve(agency)

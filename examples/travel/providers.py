@@ -23,6 +23,8 @@ def cancel_booking(claim: il.Claim) -> il.Finding:
     return il.Finding("cancelled")
 
 
-hotels = il.Provider("hotels", check=il.checks.lookup(find_booking), cancel=cancel_booking, late_call_bound=10)
+hotels = il.Provider(
+    "hotels", check=il.checks.lookup(find_booking), cancel=cancel_booking, late_call_bound=10, needs_token=True
+)
 cards = Stripe(stripe_api)
 ledger = il.Ledger()

@@ -6,7 +6,4 @@ A model tester found it. A tool with no token booked at a lookup provider, and t
 
 **Cause.** Each SDK took any error but a timeout or a broken connection for the tool's own refusal.
 
-**Fix.** A server's failure, by its status or its words, a garbled reply, an exit and a panic now count as a call that may have left.
-A tool that omits its token, and words a failure with no trace of those, still looks like one that refuses a bad date. That one must need no person.
-
-Tests: `test_a_search_by_token_frees_no_call_that_timed_out_without_one`, "a search frees no call with no token" in `doubts.test.ts`, `TestWhichErrorsShowThatACallMayHaveLeft` and `aPanicWithNoTokenIsNotFreedByAMiss`.
+**Fix.** No error's wording counts any more. See [PS1](PS1-a-call-with-no-token-is-made-twice.md), which has the test.

@@ -82,8 +82,9 @@ def test_advice_names_what_is_in_the_way_and_keeps_its_text_quoted(ledger, task,
 def test_threads_share_an_attempt(ledger, task, hotel):
     book = booking_tool(hotel, if_differs="keep")
     with ledger.begin(task, "hotel"), ThreadPoolExecutor(16) as pool:
-        calls = [pool.submit(contextvars.copy_context().run, book, f"room {i}", "2030-05-03") for i in range(16)]
-        assert [call.result() for call in calls] == hotel.standing() * 16
+        calls = [pool.submit(contextvars.copy_context().run, book, f"room {i % 2}", "2030-05-03") for i in range(16)]
+        assert [call.result() for call in calls if not call.exception()] == hotel.standing() * 8
+        assert sum(isinstance(call.exception(), il.Differs) for call in calls) == 8
 
 
 def test_the_first_run_returns_what_a_retry_would(ledger, task):

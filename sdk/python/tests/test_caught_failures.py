@@ -17,7 +17,15 @@ def test_a_caught_decline_does_not_finish_the_step(ledger, task, bank):
     def pay(attempt, *calls):
         for call in calls:
             with suppress(il.NotPerformed):
-                return attempt.perform(PAYMENT, call, provider=bank.provider, amount=300, request="the bill").receipt
+                return attempt.perform(
+                    PAYMENT,
+                    call,
+                    provider=bank.provider,
+                    amount=300,
+                    request="the bill",
+                    purpose="charge",
+                    currency="usd",
+                ).receipt
         return "sorry"
 
     with pytest.raises(il.Unmet):
@@ -54,7 +62,7 @@ def test_a_cancel_that_lacks_a_receipt_is_not_taken_for_done(ledger, task):
             nights.add(night)
             return {"night": night, "voucher": "x" * 900_000}
 
-        return attempt.perform(ROOM, call, provider=task, amount=100 * night, amends=amends, request="a room").token
+        return attempt.perform(ROOM, call, provider=task, amends=amends, request=night).token
 
     ledger.set_provider(inn := il.Provider(task, cancel=cancel))
     ledger.serve(inn)
@@ -93,6 +101,7 @@ def test_only_its_own_key_makes_a_declined_follow_up_good(ledger, task, hotel, d
         purpose, _, key = words.partition(" ")
         amount = {"refund": 80, "release": None}.get(purpose, 300)
         options = {"provider": hotel.provider, "purpose": purpose, "key": key, "amount": amount, "request": words}
+        options["currency"] = "usd"
         return attempt.perform(PAYMENT, call, **options).token
 
     def work(attempt):
@@ -129,7 +138,7 @@ def test_a_step_finishes_only_if_the_bank_owes_no_failed_follow_up(
 ):
     def call(purpose, night=3, key="", cents=80, refuses="", **options):
         intent, guard = il.Intent("payment", span=(night, night + 1)), lambda: refuses != "a guard"
-        options |= {"purpose": purpose, "key": key, "amount": cents, "request": lambda: cents}
+        options |= {"purpose": purpose, "currency": "usd", "key": key, "amount": cents, "request": lambda: cents}
 
         @il.protect(provider=hotel.provider, intent=intent, before=guard, name="send", **options)
         def send(grant):
@@ -161,8 +170,18 @@ def test_a_step_finishes_only_if_the_bank_owes_no_failed_follow_up(
 def test_a_hold_does_not_make_a_declined_charge_good(ledger, task, hotel):
     def work(attempt):
         with pytest.raises(il.NotPerformed):
-            attempt.perform(PAYMENT, decline, provider=hotel.provider, purpose="charge", amount=300, request="the bill")
-        attempt.perform(PAYMENT, hotel.book, provider=hotel.provider, purpose="hold", amount=1, request="the bill")
+            attempt.perform(
+                PAYMENT,
+                decline,
+                provider=hotel.provider,
+                purpose="charge",
+                amount=300,
+                request="the bill",
+                currency="usd",
+            )
+        attempt.perform(
+            PAYMENT, hotel.book, provider=hotel.provider, purpose="hold", amount=1, request="the bill", currency="usd"
+        )
 
     with pytest.raises(il.Unmet):
         ledger.run(task, "pay", work)

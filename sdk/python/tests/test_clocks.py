@@ -37,7 +37,12 @@ def lose_a_reply(ledger, task, bank):
     ledger.set_provider(bank.provider)
     with ledger.begin(task, "pay", patience=0) as attempt, pytest.raises(il.Unresolved):
         attempt.perform(
-            il.Intent("payment"), lambda g: bank.charge(g.token) / 0, provider=bank.provider, request="the bill"
+            il.Intent("payment"),
+            lambda g: bank.charge(g.token) / 0,
+            provider=bank.provider,
+            request="the bill",
+            purpose="charge",
+            currency="usd",
         )
 
 

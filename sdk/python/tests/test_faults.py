@@ -20,7 +20,14 @@ CALLERS = 32
 def test_no_refused_charge_is_made_and_no_step_finishes_unpaid(binary, tmp_path):
     bank, stop, rounds, told = Bank("bank"), threading.Event(), [0] * CALLERS, {}
 
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=lambda order: order, request=lambda: None)
+    @il.protect(
+        provider=bank.provider,
+        intent=il.Intent("payment"),
+        amount=lambda order: order,
+        request=lambda: None,
+        purpose="charge",
+        currency="usd",
+    )
     def charge(grant, order: int, fate: str):
         if fate == "refused":
             raise PermissionError("that needs a manager")

@@ -18,7 +18,14 @@ PAYMENT = Intent("payment")
 def move(ledger, task, purpose, amount, **terms):
     with ledger.begin(task, purpose) as attempt:
         attempt.perform(
-            PAYMENT, lambda _: "ok", provider="bank", purpose=purpose, amount=amount, request="the bill", **terms
+            PAYMENT,
+            lambda _: "ok",
+            provider="bank",
+            purpose=purpose,
+            amount=amount,
+            currency="usd",
+            request=purpose,
+            **terms,
         )
 
 
@@ -30,7 +37,7 @@ def test_a_feed_has_the_entries_of_a_task(binary, cluster, client, ledger, task)
     command(binary, cluster[0], "provider set bank")
     command(binary, cluster[0], "feed --keep 1h")
     page, events = client.feed("now"), []
-    move(ledger, task, "charge", 500, currency="usd")
+    move(ledger, task, "charge", 500)
     move(ledger, task, "refund", 80, key="return-1")
     while len(events) < 3:
         page = client.feed(page.cursor)

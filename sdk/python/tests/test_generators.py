@@ -39,7 +39,9 @@ async def in_another_task():
 
 
 def test_jobs_that_take_turns_charge_in_their_own_tasks(ledger, task, bank):
-    @il.protect(provider=bank.provider, intent=il.Intent("payment"), amount=100, name="charge")
+    @il.protect(
+        provider=bank.provider, intent=il.Intent("payment"), amount=100, name="charge", purpose="charge", currency="usd"
+    )
     def charge(grant):
         return bank.charge(grant.token, 100)
 

@@ -68,7 +68,11 @@ def test_an_outage_is_refused_and_the_retry_pays_once(ledger, task, bank, outage
             outage.over.set()
 
     async def work(attempt):
-        return (await attempt.perform(PAYMENT, charge, provider=bank.provider, amount=25, request="the bill")).receipt
+        return (
+            await attempt.perform(
+                PAYMENT, charge, provider=bank.provider, amount=25, request="the bill", purpose="charge", currency="usd"
+            )
+        ).receipt
 
     outages, outage.connected = [outage], case == "no majority"
     with pytest.raises(il.Unavailable, match="await grant"):
@@ -92,7 +96,14 @@ def test_many_tools_hold_the_loop_up_only_once(task, bank, outage):
 
         async def pay(attempt):
             calls = [
-                attempt.perform(il.Intent("payment", str(i)), charge, provider=bank.provider, request="the bill")
+                attempt.perform(
+                    il.Intent("payment", str(i)),
+                    charge,
+                    provider=bank.provider,
+                    request="the bill",
+                    purpose="charge",
+                    currency="usd",
+                )
                 for i in range(20)
             ]
             return await asyncio.gather(*calls, return_exceptions=True)
@@ -122,7 +133,9 @@ def test_a_call_that_went_without_its_token_stays_on_record(ledger, task, outage
     with pytest.raises(il.Unresolved):
         run(
             task,
-            lambda attempt: attempt.perform(PAYMENT, book, provider=task, amount=quote, request="the bill"),
+            lambda attempt: attempt.perform(
+                PAYMENT, book, provider=task, amount=quote, request="the bill", purpose="charge", currency="usd"
+            ),
             patience=0,
         )
     assert [(c.state, c.amount) for c in ledger.get_task(task).open] == [("in_doubt", 25)]
@@ -139,7 +152,9 @@ def test_a_price_in_an_outage_costs_no_call_its_receipt(ledger, task, outage, ne
             outage.over.set()
 
     async def work(attempt):
-        return (await attempt.perform(PAYMENT, charge, provider=task, request="the bill")).receipt
+        return (
+            await attempt.perform(PAYMENT, charge, provider=task, request="the bill", purpose="charge", currency="usd")
+        ).receipt
 
     ledger.set_provider(il.Provider(task, needs_token=needs_token))
     assert run(task, work, patience=0) == "charged" and ledger.standing(task).totals == {"payment": 25}
@@ -168,7 +183,7 @@ def test_a_batch_sends_each_item_once_across_a_hiccup(ledger, task, bank, outage
 
 
 def test_a_tool_adds_its_fee_once_across_a_hiccup(task, bank, outage):
-    @il.protect(provider=bank.provider, intent=PAYMENT, amount=320, name="charge")
+    @il.protect(provider=bank.provider, intent=PAYMENT, amount=320, name="charge", purpose="charge", currency="usd")
     async def charge(grant, prices):
         if outages:
             outages.pop().hiccup()
@@ -188,7 +203,10 @@ def test_a_batch_that_is_priced_in_an_outage_keeps_to_its_budget(ledger, task, b
         return [bank.charge(await grant.read_token(), grant.charged) for grant in grants]
 
     async def work(attempt):
-        items = [il.Item(il.Intent("payment", str(cents)), request=cents, budget="trip") for cents in (200, 900)]
+        items = [
+            il.Item(il.Intent("payment", str(cents)), request=cents, budget="trip", purpose="charge", currency="usd")
+            for cents in (200, 900)
+        ]
         await attempt.perform_all(items, pay, provider=bank.provider)
 
     ledger.set_task(task, budgets={"trip": 500})
@@ -225,7 +243,10 @@ def test_a_batch_may_decline_the_item_that_passes_its_budget(ledger, task, bank)
         return [bank.charge(await grants[0].read_token(), 200), il.Declined("too dear")]
 
     async def work(attempt):
-        items = [il.Item(il.Intent("payment", who), request=who, amount=200, budget="trip") for who in ("ann", "bob")]
+        items = [
+            il.Item(il.Intent("payment", who), request=who, amount=200, budget="trip", purpose="charge", currency="usd")
+            for who in ("ann", "bob")
+        ]
         await attempt.perform_all(items, pay, provider=bank.provider)
 
     ledger.set_task(task, budgets={"trip": 500})

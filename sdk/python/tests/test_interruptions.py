@@ -145,7 +145,16 @@ def test_a_grant_runs_no_library_code_that_a_signal_could_leave_holding_a_lock(l
     ledger.run(
         task,
         "pay",
-        lambda a: a.perform(il.Intent("payment"), charge, provider=bank.provider, request="the bill").receipt,
+        lambda a: (
+            a.perform(
+                il.Intent("payment"),
+                charge,
+                provider=bank.provider,
+                request="the bill",
+                purpose="charge",
+                currency="usd",
+            ).receipt
+        ),
     )
     assert locked == []
 
@@ -168,7 +177,16 @@ def test_a_time_limit_anywhere_in_the_setting_of_an_amount_reaches_the_tool(ledg
     ledger.run(
         task,
         "pay",
-        lambda a: a.perform(il.Intent("payment"), charge, provider=bank.provider, request="the bill").receipt,
+        lambda a: (
+            a.perform(
+                il.Intent("payment"),
+                charge,
+                provider=bank.provider,
+                request="the bill",
+                purpose="charge",
+                currency="usd",
+            ).receipt
+        ),
     )
     assert dropped == []
 
@@ -201,7 +219,12 @@ def test_a_close_anywhere_in_the_read_of_a_token_ends_the_call(task, bank, monke
         closed = []
         with il.Ledger() as client, suppress(il.Ended):
             client.begin(f"{task}-{point}", "pay").perform(
-                il.Intent("payment"), charge, provider=bank.provider, request="the bill"
+                il.Intent("payment"),
+                charge,
+                provider=bank.provider,
+                request="the bill",
+                purpose="charge",
+                currency="usd",
             )
         return closed[0]
 

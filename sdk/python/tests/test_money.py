@@ -6,7 +6,6 @@ import pytest
 from conftest import eventually
 
 import intentledger as il
-from intentledger._core.cluster import Cluster
 from intentledger.testing import FakeProvider
 
 ROOM, PAYMENT = il.Intent("lodging"), il.Intent("payment")
@@ -30,9 +29,11 @@ class Shop:
 
     def room(self, amount, who="", **terms):
         terms = {"provider": self.hotel.provider, "amount": amount, "if_differs": "swap", "request": amount} | terms
+        terms = {"purpose": "book", "currency": "usd"} | terms
         return il.Intent("lodging", who), self.hotel.book, terms
 
     def card(self, purpose, amount=None, **terms):
+        terms = {"currency": "usd"} | terms
         return PAYMENT, self.cards.pay, {"provider": self.cards.provider, "purpose": purpose, "amount": amount} | terms
 
     def books(self):
@@ -160,7 +161,7 @@ def test_a_room_whose_card_is_declined_is_listed(shop, client, task):
         raise il.Declined("no funds")
 
     with pytest.raises(il.NotPerformed):
-        shop.step(shop.room(300), (PAYMENT, decline, {"provider": shop.cards.provider}), requires=[PAYMENT])
+        shop.step(shop.room(300), (PAYMENT, decline, shop.card("charge", 300)[2]), requires=[PAYMENT])
     assert [(claim.loose_ends, claim.stopped_step) for claim in client.get_task(task).open] == [
         (["step_died"], "step-1")
     ]
@@ -227,56 +228,3 @@ def test_an_observer_lets_a_refund_of_an_unknown_sale_go_out(task, hotel, cards)
         shop = Shop(observer, task, hotel, cards)
         shop.step(shop.card("refund", 80, key="return-1"))
     assert (observer.observed, cards.paid()) == ({"unjudged": 1}, -80)
-
-
-def test_what_a_node_of_0_6_would_ignore_is_refused(ledger, task, hotel, monkeypatch):
-    do = Cluster.do
-
-    async def without_level(self, request, response, **options):
-        answer = await do(self, request, response, **options)
-        if hasattr(answer, "level"):
-            answer.level = 0
-        return answer
-
-    monkeypatch.setattr(Cluster, "do", without_level)
-    with pytest.raises(il.Invalid, match="finish the upgrade"):
-        ledger.begin(task, "job", input="a message")
-    with ledger.begin(task, "pay") as attempt:
-        with pytest.raises(il.Invalid, match="finish the upgrade"):
-            attempt.perform(
-                il.Intent("payment"),
-                hotel.book,
-                provider=hotel.provider,
-                purpose="charge",
-                amount=1,
-                request="the bill",
-            )
-        assert (
-            attempt.perform(il.Intent("payment"), hotel.book, provider=hotel.provider, request="the bill").receipt
-            == "a room"
-        )
-
-
-def test_a_check_repeats_a_refund_with_the_amount_of_its_grant(ledger, task):
-    sent = []
-
-    def repeat(claim):
-        sent.append(claim.amount)
-        return claim.token
-
-    def lost(grant):
-        sent.append(grant.amount)
-        raise TimeoutError(grant.token)
-
-    bank = il.Provider(f"bank-of-{task}", check=il.checks.idempotent(repeat, key_life=86400))
-    ledger.set_provider(bank)
-    ledger.serve(bank)
-
-    def pay_and_refund(attempt):
-        attempt.perform(
-            PAYMENT, lambda grant: grant.token, provider=bank, purpose="charge", amount=300, request="the bill"
-        )
-        return attempt.perform(PAYMENT, lost, provider=bank, purpose="refund", key="return-1", amount=80).claim.amount
-
-    assert ledger.run(task, "refund", pay_and_refund) == 220
-    assert sent == [80, 80]

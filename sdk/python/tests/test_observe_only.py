@@ -38,7 +38,14 @@ def test_an_agent_s_turns_and_pauses_wait_for_no_ledger(framework, silent_ledger
     book_room.__name__, charge.__name__ = "book", "pay"
     tools = [
         il.protect(provider=hotel.provider, intent=stay, name="book")(book_room),
-        il.protect(provider=bank.provider, intent=il.Intent("payment"), needs=[ROOM], name="charge")(charge),
+        il.protect(
+            provider=bank.provider,
+            intent=il.Intent("payment"),
+            needs=[ROOM],
+            name="charge",
+            purpose="charge",
+            currency="usd",
+        )(charge),
     ]
     agent = framework(task, False, tools, [[book("Harbour"), book("Station")], [pay(300)], "Done."], approved=["pay"])
     paused = agent()
@@ -57,7 +64,13 @@ def test_a_graph_waits_for_no_ledger(silent_ledger, task, hotel):
 def test_a_tool_is_not_shown_a_total_that_may_be_too_low(silent_ledger, task):
     def pay_for_the_room(attempt):
         attempt.perform(
-            il.Intent("payment"), lambda grant: len(grant.needs), provider="bank", needs=[ROOM], request="the bill"
+            il.Intent("payment"),
+            lambda grant: len(grant.needs),
+            provider="bank",
+            needs=[ROOM],
+            request="the bill",
+            purpose="charge",
+            currency="usd",
         )
 
     with il.Ledger(**silent_ledger) as ledger, pytest.raises(il.Invalid, match="could not find"):
@@ -80,10 +93,16 @@ def test_it_records_its_calls_so_that_a_protected_retry_books_nothing(ledger, ta
 def test_it_books_and_pays_but_refuses_a_change(task, hotel, bank, if_differs):
     def arrange(attempt, name):
         room = {"provider": hotel.provider, "request": name, "amount": 300, "if_differs": if_differs}
+        room |= {"purpose": "book", "currency": "usd"}
         attempt.perform(il.Intent(" Lodging"), lambda grant: hotel.book(grant, name), **room)
         charge = {"provider": bank.provider, "needs": [ROOM], "amount": il.total, "if_differs": "replace"}
         attempt.perform(
-            il.Intent("payment"), lambda grant: bank.charge(grant.token, grant.amount), request="the bill", **charge
+            il.Intent("payment"),
+            lambda grant: bank.charge(grant.token, grant.amount),
+            request="the bill",
+            purpose="charge",
+            currency="usd",
+            **charge,
         )
 
     with il.Ledger(observe_only=True) as observer:
@@ -100,11 +119,25 @@ def test_a_call_that_fails_with_its_token_unread_is_listed(ledger, task, bank):
 
     with il.Ledger(observe_only=True) as observer, pytest.raises(TimeoutError):
         observer.begin(task, "pay").perform(
-            il.Intent("payment"), send_with_own_key, provider=bank.provider, amount=310, request="the bill"
+            il.Intent("payment"),
+            send_with_own_key,
+            provider=bank.provider,
+            amount=310,
+            request="the bill",
+            purpose="charge",
+            currency="usd",
         )
     assert [(c.state, c.search_only, c.amount) for c in ledger.get_task(task).open] == [("in_doubt", True, 310)]
     with pytest.raises(il.Unresolved), ledger.begin(task, "pay", patience=1) as retry:
-        retry.perform(il.Intent("payment"), pytest.fail, provider=bank.provider, amount=310, request="the bill")
+        retry.perform(
+            il.Intent("payment"),
+            pytest.fail,
+            provider=bank.provider,
+            amount=310,
+            request="the bill",
+            purpose="charge",
+            currency="usd",
+        )
     assert bank.total() == 310
 
 
@@ -169,8 +202,22 @@ def test_a_declined_call_leaves_nothing_behind(ledger, task, bank):
         for _ in range(2):
             with observer.begin(task, "pay") as attempt:
                 with pytest.raises(il.NotPerformed):
-                    attempt.perform(il.Intent("payment"), decline, provider=bank.provider, request="card 1")
-                attempt.perform(il.Intent("payment"), lambda g: g.token, provider=bank.provider, request="card 2")
+                    attempt.perform(
+                        il.Intent("payment"),
+                        decline,
+                        provider=bank.provider,
+                        request="card 1",
+                        purpose="charge",
+                        currency="usd",
+                    )
+                attempt.perform(
+                    il.Intent("payment"),
+                    lambda g: g.token,
+                    provider=bank.provider,
+                    request="card 2",
+                    purpose="charge",
+                    currency="usd",
+                )
         eventually(lambda: sum(observer.observed.values()) == 2)
     assert (observer.observed, ledger.get_task(task).open) == ({"granted": 1, "repeat": 1}, [])
 

@@ -33,7 +33,12 @@ def test_only_a_provider_that_repeats_costs_a_mark(ledger, task, hotel, bank, wr
     assert ledger.step(task, "hotel").call(book, "the Harbour") == "the Harbour"
     assert writes == ["Begin", "Commit"]
     ledger.step(task, "pay").perform(
-        il.Intent("payment"), lambda g: bank.charge(g.token, 5), provider=bank.provider, request="the bill"
+        il.Intent("payment"),
+        lambda g: bank.charge(g.token, 5),
+        provider=bank.provider,
+        request="the bill",
+        purpose="charge",
+        currency="usd",
     )
     assert writes[2:] == ["Begin", "Mark", "Commit"]
 

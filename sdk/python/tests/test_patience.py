@@ -1,9 +1,12 @@
 import asyncio
+import math
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
 
-from intentledger import Claim, Parked, Unresolved
+from intentledger import Busy, Claim, DeadlineExceeded, Parked, Unresolved
+from intentledger._core import step
 from intentledger._core.cluster import Cluster
 from intentledger._core.scope import Scope
 from intentledger._core.wait import Wait
@@ -40,3 +43,15 @@ def test_a_claim_uses_up_an_attempt_s_patience_only_once():
             await Wait(Scope(), 5, 3600, parked).again(refusal)
 
     asyncio.run(wait_twice())
+
+
+@pytest.mark.parametrize(("stated", "ends"), [({}, True), ({"deadline": None}, True), ({"deadline": math.inf}, False)])
+def test_an_attempt_that_hangs_gives_up_its_step_unless_it_has_asked_for_no_deadline(
+    ledger, task, monkeypatch, stated, ends
+):
+    monkeypatch.setattr(step, "DEFAULT_DEADLINE", 2, raising=False)
+    hung = ledger.begin(task, "book", lease=1, **stated)
+    with nullcontext() if ends else pytest.raises(Busy):
+        ledger.begin(task, "book", patience=30 if ends else 5, deadline=60)
+    with pytest.raises(DeadlineExceeded, match="`deadline`") if ends else nullcontext():
+        hung.check()

@@ -281,7 +281,14 @@ def test_a_charge_does_not_overtake_the_guard_of_the_hotel_beside_it(ledger, tas
         patience = 1 if guard_awaits_charge else 60
         async with il.AsyncLedger() as client, await client.begin(task, "book", patience=patience) as attempt:
             paying = asyncio.create_task(
-                attempt.perform(Intent("payment"), charge, provider=bank.provider, request="the bill")
+                attempt.perform(
+                    Intent("payment"),
+                    charge,
+                    provider=bank.provider,
+                    request="the bill",
+                    purpose="charge",
+                    currency="usd",
+                )
             )
             return await asyncio.gather(book_suite(), paying, return_exceptions=True)
 
@@ -320,7 +327,14 @@ def test_a_deposit_in_the_guard_of_a_repeated_charge_does_not_overtake_the_hotel
         async def guard():
             await asyncio.wait([paying])
 
-        charge = il.protect(provider=bank.provider, intent=Intent("payment"), before=deposit, name="charge")(call)
+        charge = il.protect(
+            provider=bank.provider,
+            intent=Intent("payment"),
+            before=deposit,
+            name="charge",
+            purpose="charge",
+            currency="usd",
+        )(call)
         suite = il.protect(provider=hotel.provider, intent=ROOM, before=guard, name="suite")(call)
         async with il.AsyncLedger() as client, await client.begin(task, "book", patience=1) as attempt:
             paying = asyncio.create_task(charge())
@@ -328,7 +342,14 @@ def test_a_deposit_in_the_guard_of_a_repeated_charge_does_not_overtake_the_hotel
 
     with ledger.begin(task, "book") as attempt:
         book(attempt, ROOM)
-        attempt.perform(Intent("payment"), lambda g: bank.charge(g.token, 300), provider=bank.provider, request={})
+        attempt.perform(
+            Intent("payment"),
+            lambda g: bank.charge(g.token, 300),
+            provider=bank.provider,
+            request={},
+            purpose="charge",
+            currency="usd",
+        )
     assert [type(end) for end in asyncio.run(retry())] == [il.Differs, il.Drift] and bank.total() == 300
 
 
@@ -346,7 +367,14 @@ def test_a_charge_is_priced_after_the_change_that_it_waits_for(ledger, task, boo
                     ROOM, room, provider=hotel.provider, amount=900, if_differs="replace", request="a room"
                 ),
                 attempt.perform(
-                    Intent("payment"), pay, provider=bank.provider, needs=[ROOM], amount=il.total, request="the bill"
+                    Intent("payment"),
+                    pay,
+                    provider=bank.provider,
+                    needs=[ROOM],
+                    amount=il.total,
+                    request="the bill",
+                    purpose="charge",
+                    currency="usd",
                 ),
             )
 

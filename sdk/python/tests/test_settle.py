@@ -23,7 +23,13 @@ def test_kept_is_a_conflict_if_it_is_ignored_as_a_repeat(ledger, task, hotel, ba
     with ledger.begin(task, "trip") as attempt:
         book("Harbour")
         charge = attempt.perform(
-            il.Intent("payment"), lambda g: g.token, provider=bank.provider, needs=[ROOM], request="the bill"
+            il.Intent("payment"),
+            lambda g: g.token,
+            provider=bank.provider,
+            needs=[ROOM],
+            request="the bill",
+            purpose="charge",
+            currency="usd",
         ).token
         attempt.finish(None)
     ledger.run(task, "move", lambda _: book("Station"), leave_unfounded=True)

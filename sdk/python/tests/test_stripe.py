@@ -213,7 +213,7 @@ def test_a_disputed_payment_is_kept(shop, server):
         shop.refund()
 
 
-def test_a_cancel_returns_what_an_amendment_left(shop, server, ledger, task):
+def test_a_cancel_returns_what_a_refund_left(shop, server, ledger, task):
     receipt = shop.charge()
     (paid,) = ledger.standing(task).effects
 
@@ -221,7 +221,7 @@ def test_a_cancel_returns_what_an_amendment_left(shop, server, ledger, task):
         return {"id": server.refund({"payment_intent": receipt["id"], "amount": 400}).body["id"]}
 
     with ledger.begin(task, "return") as attempt:
-        rest = attempt.perform(paid.intent, give_back, provider=task, amends=paid, amount=100, request="less 400")
+        rest = attempt.perform(paid.intent, give_back, provider=task, purpose="refund", key="return-1", amount=400)
         assert attempt.cancel(rest.token).state == "compensated"
     assert [r["amount"] for r in server.refunds] == [400, 100]
 

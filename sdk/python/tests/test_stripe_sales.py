@@ -13,9 +13,13 @@ from intentledger.stripe import Stripe
 
 stripe.enable_telemetry = False
 PAYMENT, CARD = il.Intent("payment"), {"payment_method": "pm_card_visa"}
+INVOICE = il.Intent("invoice")
+"""Only under another kind than "payment" may a charge leave out its purpose."""
 
 
 class Shop:
+    intent = PAYMENT
+
     def __init__(self, ledger, task, server):
         client = stripe.StripeClient(API_KEY, base_addresses={"api": server.url})
         self.ledger, self.task, self.server = ledger, task, server
@@ -31,7 +35,7 @@ class Shop:
             terms = {"currency": "eur", "request": CARD} | terms
         with self.ledger.begin(self.task, step or purpose + terms.get("key", ""), patience=patience) as attempt:
             terms |= {"provider": self.cards.provider, "purpose": purpose, "amount": amount}
-            made = attempt.perform(PAYMENT, self.cards.send, **terms)
+            made = attempt.perform(self.intent, self.cards.send, **terms)
             attempt.finish()
             return made
 
@@ -155,6 +159,7 @@ def test_a_capture_and_a_refund_in_the_dashboard_are_recorded(shop, server):
 
 
 def test_a_charge_of_the_old_recipe_can_be_followed_up(shop, server, ledger):
+    shop.intent = INVOICE
     charge = shop.send(None, 300, step="pay", request=CARD | {"amount": 300, "currency": "eur"})
     ledger.record(
         charge.token, "refund", key=server.refund({"payment_intent": "pi_1", "amount": 20}).body["id"], amount=20
@@ -302,6 +307,7 @@ def test_a_mistaken_charge_is_refused_and_holds_up_no_other(shop, amount, terms,
 
 
 def test_a_charge_with_no_purpose_is_refused_in_a_currency_that_is_converted(shop):
+    shop.intent = INVOICE
     with pytest.raises(il.Invalid, match="needs a purpose"):
         shop.send(None, 40_000, step="pay", request=CARD | {"amount": 4_000_000, "currency": "isk"})
 

@@ -1,13 +1,16 @@
 import subprocess
 import sys
 import threading
+import time
 
+import pytest
 from conftest import eventually
 
+import intentledger as il
 from intentledger import Intent, _tracing
 
-# It runs in a process of its own, since a tracer provider is global, and is set only once.
-TRACED = """
+# Each runs in a process of its own, since a tracer provider is global, and is set only once.
+TRACER = """
 import sys
 import intentledger as il
 from opentelemetry import trace
@@ -19,7 +22,8 @@ provider, exporter = TracerProvider(), InMemorySpanExporter()
 provider.add_span_processor(SimpleSpanProcessor(exporter))
 trace.set_tracer_provider(provider)
 tracer = trace.get_tracer("app")
-
+"""
+TRACED = """
 def book(grant):
     tracer.start_span("http").end()
 
@@ -40,7 +44,7 @@ for span in exporter.get_finished_spans()[:-1]:
 
 
 def test_spans_join_the_callers_trace_and_the_claim_keeps_its_id(task, hotel):
-    printed = subprocess.check_output([sys.executable, "-c", TRACED, task, hotel.provider.name], text=True)
+    printed = subprocess.check_output([sys.executable, "-c", TRACER + TRACED, task, hotel.provider.name], text=True)
     assert printed.splitlines() == [
         "intentledger.begin request None True",
         "http intentledger.perform None True",
@@ -48,6 +52,36 @@ def test_spans_join_the_callers_trace_and_the_claim_keeps_its_id(task, hotel):
         "intentledger.perform request differs False",
         "intentledger.finish request None True",
     ]
+
+
+WAITING = """
+with il.Ledger() as ledger:
+    print(flush=True)
+    with ledger.begin(sys.argv[1], sys.argv[2]) as attempt:
+        attempt.perform(il.Intent("room"), lambda grant: grant.token, provider=sys.argv[3], request="a room")
+spans = {span.context.span_id: span for span in exporter.get_finished_spans()}
+for wait in (span for span in spans.values() if span.name == "intentledger.wait"):
+    call = spans[wait.parent.span_id]
+    about = [wait.attributes[f"intentledger.{name}"] for name in ("step", "token", "kind", "provider", "claim_step")]
+    print(call.name, *about, wait.end_time - wait.start_time > (call.end_time - call.start_time) / 2)
+"""
+
+
+@pytest.mark.parametrize("step", ["ticket", "another"])
+def test_a_wait_names_the_claim_in_its_way_and_that_claims_provider(ledger, task, hotel, step):
+    def lost(grant):
+        raise TimeoutError(grant.token)
+
+    ledger.set_provider(desk := il.Provider(f"desk-of-{task}"))
+    with ledger.begin(task, "ticket", patience=0) as attempt, pytest.raises(il.Unresolved):
+        attempt.perform(Intent("ticket"), lost, provider=desk, request="a ticket")
+    (ticket,) = ledger.get_task(task).open
+    program = [sys.executable, "-c", TRACER + WAITING, task, step, hotel.provider.name]
+    with subprocess.Popen(program, stdout=subprocess.PIPE, text=True) as waiter:
+        waiter.stdout.readline()
+        time.sleep(3)
+        ledger.settle(task, ticket.token, il.Finding("barred"), "the desk has none")
+        assert waiter.stdout.read() == f"intentledger.perform {step} {ticket.token} ticket {desk.name} ticket True\n"
 
 
 def test_without_a_tracer_a_claim_has_no_trace_id(ledger, task, hotel):

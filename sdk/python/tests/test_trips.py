@@ -29,6 +29,8 @@ def make(hotel):
         def call(grant):
             return answer(grant, hotel.book(grant, name))
 
+        if intent == ROOM and "amount" in options and "amends" not in options:
+            options |= {"purpose": "book", "currency": "usd"}
         return attempt.perform(intent, call, provider=hotel.provider, request=name, **options)
 
     return make
@@ -57,12 +59,20 @@ def change(ledger, provider, **settings):
 def test_a_charge_sees_what_it_needs_and_is_refused_without_it(client, task, make, hotel):
     attempt = client.begin(task, "trip")
     with pytest.raises(il.Unmet, match="lodging") as refusal:
-        make(attempt, "charge", CHARGE, needs=[ROOM])
+        make(attempt, "charge", CHARGE, needs=[ROOM], purpose="charge", currency="usd")
     assert hotel.standing() == []
     assert pickle.loads(pickle.dumps(refusal.value)).advice == refusal.value.advice
 
     room, car = make(attempt, "Harbour", amount=300), make(attempt, "car", il.Intent("car"), amount=50)
-    charge = make(attempt, "charge", CHARGE, lambda grant, _: [c.amount for c in grant.needs], needs=[ROOM, car])
+    charge = make(
+        attempt,
+        "charge",
+        CHARGE,
+        lambda grant, _: [c.amount for c in grant.needs],
+        needs=[ROOM, car],
+        purpose="charge",
+        currency="usd",
+    )
     assert charge.receipt == [300, 50]
     assert client.standing(task).needs[charge.token] == [room.token, car.token]
 
@@ -71,32 +81,45 @@ def test_a_need_that_is_pending_is_waited_for(client, task, make):
     room = make(client.begin(task, "hotel"), "Harbour", answer=pending)
     assert room.pending
     with pytest.raises(il.NeedsUnmet) as refusal:
-        make(client.begin(task, "hurried", patience=0.1), "charge", CHARGE, needs=[room])
+        make(
+            client.begin(task, "hurried", patience=0.1),
+            "charge",
+            CHARGE,
+            needs=[room],
+            purpose="charge",
+            currency="usd",
+        )
     assert "not confirmed yet" in refusal.value.advice
 
     threading.Timer(0.2, client.report, [room.token, "confirmed"]).start()
-    assert make(client.begin(task, "pay"), "charge", CHARGE, needs=[room]).receipt == "charge"
+    assert (
+        make(client.begin(task, "pay"), "charge", CHARGE, needs=[room], purpose="charge", currency="usd").receipt
+        == "charge"
+    )
 
 
-@pytest.mark.parametrize("mend", ["cancel", "keep", "amend", "replace"])
+@pytest.mark.parametrize("mend", ["cancel", "keep", "add", "replace"])
 def test_a_step_that_ends_a_base_finishes_once_it_has_dealt_with_the_dependent(client, task, make, mend):
     attempt = client.begin(task, "trip", allow_undone=mend == "cancel")  # It then ends without the charge below.
     make(attempt, "Harbour", amount=300)
-    charge = make(attempt, "charge", CHARGE, amount=300, needs=[ROOM])
+    charge = make(attempt, "charge", CHARGE, amount=300, needs=[ROOM], purpose="charge", currency="usd")
     make(attempt, "Station", amount=450, if_differs="swap")
     with pytest.raises(il.Unfounded) as refusal:
         attempt.finish()
     assert [(c.token, c.unfounded) for c in refusal.value.claims] == [(charge.token, True)]
     with pytest.raises(il.Differs, match="what it needs has changed"):
-        make(attempt, "charge", CHARGE, amount=300, needs=[ROOM])
+        make(attempt, "charge", CHARGE, amount=300, needs=[ROOM], purpose="charge", currency="usd")
 
     if mend == "cancel":
         attempt.cancel(charge.token)
     elif mend == "keep":
         attempt.keep(charge.token, needs=[ROOM])
+    elif mend == "add":
+        make(attempt, "the rest", CHARGE, amount=150, needs=[ROOM], purpose="add", key="Station")
     else:
-        follows = {"amends": charge} if mend == "amend" else {"if_differs": "replace"}
-        make(attempt, "charge", CHARGE, amount=450, needs=[ROOM], **follows)
+        make(
+            attempt, "charge", CHARGE, amount=450, needs=[ROOM], purpose="charge", currency="usd", if_differs="replace"
+        )
     attempt.finish()
     assert client.standing(task).totals.get("payment") == {"cancel": None, "keep": 300}.get(mend, 450)
     assert client.get_task(task).open == []
@@ -104,7 +127,7 @@ def test_a_step_that_ends_a_base_finishes_once_it_has_dealt_with_the_dependent(c
 
 def test_on_loss_cancels_a_dependent_unasked(attempt, make, hotel):
     room = make(attempt, "Harbour")
-    make(attempt, "charge", CHARGE, needs=[room], on_loss="cancel")
+    make(attempt, "charge", CHARGE, needs=[room], on_loss="cancel", purpose="charge", currency="usd")
     attempt.cancel(room.token)
     attempt.finish()
     assert hotel.standing() == []
@@ -120,6 +143,8 @@ def test_a_call_whose_base_goes_meanwhile_does_not_pass_for_done(ledger, attempt
             lambda *_: ledger.report(room.token, "ended").state,
             needs=[room],
             on_loss="cancel",
+            purpose="charge",
+            currency="usd",
         )
     assert hotel.standing() == ["Harbour"]  # The hotel's stand-in knows nothing of the report.
 
@@ -191,20 +216,21 @@ def test_a_pending_swap_keeps_the_old_room_until_the_last_word(ledger, task, att
 
 def test_an_amendment_and_its_cancel_see_the_whole_chain(ledger, client, task, attempt, hotel):
     undone = []
-    bank = change(
+    inn = change(
         ledger, hotel.provider, cancel=lambda c: undone.append(c) or il.Finding("cancelled", covers_amendments=True)
     )
 
-    def charge(total, amends=None):
+    def book(total, amends=None):
         def call(grant):
             return total - (grant.amended[-1].amount if grant.amended else 0)
 
-        return attempt.perform(CHARGE, call, provider=bank, amount=total, amends=amends, request=total)
+        terms = {"amends": amends} if amends else {"purpose": "book", "currency": "usd"}
+        return attempt.perform(ROOM, call, provider=inn, amount=total, request=total, **terms)
 
-    first = charge(300)
-    second = charge(450, first)
-    third = charge(400, second)
-    assert client.standing(task).totals == {"payment": 400}
+    first = book(300)
+    second = book(450, first)
+    third = book(400, second)
+    assert client.standing(task).totals == {"lodging": 400}
     assert [c.state for c in client.effects(task)] == ["committed", "amended", "committed", "amended", "committed"]
     attempt.cancel(third.token)
     parts = [(part.token, part.receipt, part.amount) for part in undone[0].amended]
@@ -215,24 +241,24 @@ def test_an_amendment_and_its_cancel_see_the_whole_chain(ledger, client, task, a
 @pytest.mark.parametrize("how", ["amends", "replaces"])
 @pytest.mark.parametrize("names", ["the original", "what stands"])
 def test_a_retried_change_is_made_once(client, task, make, how, names):
-    original = make(client.begin(task, "pay"), "charge", CHARGE, amount=300)
-    first = make(client.begin(task, "refund"), "less", CHARGE, amount=200, **{how: original})
+    original = make(client.begin(task, "pay"), "a suite", amount=300)
+    first = make(client.begin(task, "refund"), "a room", amount=200, **{how: original})
     retry = client.begin(task, "refund", takeover=True)
     base = original if names == "the original" else client.standing(task).effects[0]
-    again = make(retry, "less", CHARGE, amount=200, **{how: base})
+    again = make(retry, "a room", amount=200, **{how: base})
     assert (again.token, again.existed) == (first.token, True)
     retry.finish()
 
 
 def test_a_pending_effect_holds_nothing_up_and_its_end_frees_the_slot(client, task, attempt, make):
-    debit = make(attempt, "debit", CHARGE, pending, amount=300)
+    debit = make(attempt, "debit", CHARGE, pending, amount=300, purpose="charge", currency="usd")
     make(attempt, "Harbour")
     attempt.finish()
     for _ in range(2):
         assert client.report(debit.token, "ended").ended
     with pytest.raises(il.Undone):
         client.begin(task, "trip")
-    assert not make(client.begin(task, "card"), "card", CHARGE).existed
+    assert not make(client.begin(task, "card"), "card", CHARGE, purpose="charge", currency="usd").existed
 
 
 @pytest.mark.parametrize("then", ["returns", "raises"])
@@ -247,19 +273,23 @@ def test_a_webhook_may_overtake_the_call(ledger, attempt, hotel, then):
         return call
 
     with pytest.raises(il.NotPerformed):
-        attempt.perform(CHARGE, call_after("ended"), provider=hotel.provider, request="the bill")
-    paid = attempt.perform(CHARGE, call_after("confirmed"), provider=hotel.provider, request="the bill")
+        attempt.perform(
+            CHARGE, call_after("ended"), provider=hotel.provider, request="the bill", purpose="charge", currency="usd"
+        )
+    paid = attempt.perform(
+        CHARGE, call_after("confirmed"), provider=hotel.provider, request="the bill", purpose="charge", currency="usd"
+    )
     assert (paid.receipt, paid.pending) == ("early", False)
 
 
 def test_a_disputed_effect_is_not_waited_for(client, attempt, make):
     first = make(attempt, "Harbour")
-    make(attempt, "a night", amount=1, amends=first)
+    make(attempt, "a night", amends=first)
     client.report(first.token, "ended")
     with pytest.raises(il.Stale):
-        make(attempt, "charge", CHARGE, needs=[ROOM])
+        make(attempt, "charge", CHARGE, needs=[ROOM], purpose="charge", currency="usd")
     with pytest.raises(il.NeedsUnmet) as refusal:
-        make(attempt, "charge", CHARGE, needs=[ROOM])
+        make(attempt, "charge", CHARGE, needs=[ROOM], purpose="charge", currency="usd")
     assert not refusal.value.may_pass
     assert "disputed" in refusal.value.advice
 
@@ -280,7 +310,7 @@ def test_an_idempotent_check_says_pending_and_a_later_search_ends_it(ledger, tas
     check = il.checks.idempotent(lambda c: repeats.append(c) or il.Pending("debit"), key_life=3600, search=search)
     bank = change(ledger, hotel.provider, check=check, pending_check=0.1)
 
-    debit = attempt.perform(CHARGE, lost, provider=bank, request="the bill")
+    debit = attempt.perform(CHARGE, lost, provider=bank, request="the bill", purpose="charge", currency="usd")
     assert (debit.receipt, debit.pending) == ("debit", True)
     searched.set()
     eventually(lambda: ledger.standing(task).effects == [])
@@ -288,7 +318,7 @@ def test_an_idempotent_check_says_pending_and_a_later_search_ends_it(ledger, tas
 
 
 def test_a_protected_tool_is_pending_until_it_is_confirmed(ledger, task, hotel):
-    @il.protect(provider=hotel.provider, intent=CHARGE)
+    @il.protect(provider=hotel.provider, intent=CHARGE, purpose="charge", currency="usd")
     def debit(grant):
         return il.Pending(grant.token)
 
@@ -306,7 +336,13 @@ def test_a_pending_receipt_never_passes_for_final(ledger, task, hotel):
 
     def pay(attempt):
         return attempt.perform(
-            CHARGE, lambda _: il.Pending("debit"), provider=bank, finish=True, request="the bill"
+            CHARGE,
+            lambda _: il.Pending("debit"),
+            provider=bank,
+            finish=True,
+            request="the bill",
+            purpose="charge",
+            currency="usd",
         ).pending
 
     assert ledger.run(task, "pay", pay) is True
@@ -435,6 +471,9 @@ def test_a_bad_report_is_refused(client, attempt, make):
 
 def test_a_models_empty_list_does_not_untie_a_charge_whose_room_stands(ledger, task, make):
     with ledger.begin(task, "trip") as attempt:
-        room, charge = make(attempt, "Harbour"), make(attempt, "charge", CHARGE, needs=[ROOM])
+        room, charge = (
+            make(attempt, "Harbour"),
+            make(attempt, "charge", CHARGE, needs=[ROOM], purpose="charge", currency="usd"),
+        )
         keep_effect(charge.token, needs=[])
     assert ledger.standing(task).needs[charge.token] == [room.token]

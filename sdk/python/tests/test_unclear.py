@@ -7,13 +7,15 @@ from conftest import eventually
 
 import intentledger as il
 
-ROOM, PAYMENT = il.Intent("lodging"), il.Intent("payment")
+ROOM, CAR, PAYMENT = il.Intent("lodging"), il.Intent("car"), il.Intent("payment")
 
 
 @pytest.mark.parametrize("answer", [False, 0, 1, "", "no", "yes", {"approved": False}, []])
 def test_only_true_approves(ledger, task, bank, answer):
     def pay_if(said):
-        tool = il.protect(provider=bank.provider, intent=PAYMENT, before=lambda: said, name="charge")
+        tool = il.protect(
+            provider=bank.provider, intent=PAYMENT, before=lambda: said, name="charge", purpose="charge", currency="usd"
+        )
         return ledger.run(task, "pay", lambda _: tool(lambda grant: bank.charge(grant.token, 300))())
 
     with pytest.raises(il.NotPerformed, match="not approved"):
@@ -40,23 +42,28 @@ def serve(ledger, task, **functions):
 def test_a_cancel_of_an_amended_charge_counts_only_if_it_knew_of_every_part(ledger, task, cancel, counts):
     bank = serve(ledger, task, cancel=cancel)
     with ledger.begin(task, "pay") as attempt:
-        paid = attempt.perform(PAYMENT, lambda _: "paid", provider=bank, amount=300, request="the bill")
-        rest = attempt.perform(PAYMENT, lambda _: "less", provider=bank, amount=220, amends=paid, request="less")
+        attempt.perform(
+            PAYMENT, lambda _: "paid", provider=bank, amount=300, request="the bill", purpose="charge", currency="usd"
+        )
+        rest = attempt.perform(PAYMENT, lambda _: "less", provider=bank, amount=80, purpose="refund", key="less")
         with nullcontext() if counts else pytest.raises(il.Kept):
             attempt.cancel(rest.token)
     assert ledger.standing(task).totals == ({} if counts else {"payment": 220})
 
 
-@pytest.mark.parametrize("last_word", ["confirmed", il.Finding("exists", "on request")])
-def test_the_receipt_that_was_called_pending_confirms_nothing(ledger, task, last_word):
-    answers, seen = ["on request"], []
+@pytest.mark.parametrize(
+    "bare", ["on request", "on request, seen at 09:14", il.Finding("exists", "on request")], ids=repr
+)
+def test_only_a_verdict_makes_a_pending_effect_final(ledger, task, bare, caplog):
+    answers, seen = [bare], []
     check = il.checks.lookup(lambda _: seen.append(1) or answers[-1])
     hotel = serve(ledger, task, check=check, pending_check=0.05)
     ledger.begin(task, "hotel").perform(ROOM, lambda _: il.Pending("on request"), provider=hotel, request="a room")
-    eventually(lambda: len(seen) >= 2)
-    assert ledger.standing(task).effects[0].pending
-    answers.append(last_word)
-    eventually(lambda: not ledger.standing(task).effects[0].pending)
+    eventually(lambda: len(seen) >= 2 or not ledger.standing(task).effects[0].pending)
+    assert [(room.pending, room.receipt) for room in ledger.standing(task).effects] == [(True, "on request")]
+    assert 'Finding("confirmed", receipt)' in caplog.text
+    answers.append(il.Finding("confirmed", "room 7"))
+    eventually(lambda: [(room.pending, room.receipt) for room in ledger.standing(task).effects] == [(False, "room 7")])
 
 
 @pytest.mark.parametrize(("stored", "text"), [(482913, "482913"), (True, "true"), (None, ""), ("007", "007")])
@@ -77,7 +84,7 @@ def test_a_tool_that_returns_text_gets_a_settled_receipt_as_text(ledger, task, s
 def test_a_person_can_accept_a_loss_but_cannot_keep_what_was_cancelled(ledger, task, hotel):
     with ledger.begin(task, "trip") as attempt:
         lost, cancelled = (
-            attempt.perform(it, hotel.book, provider=hotel.provider, request="a room").token for it in (ROOM, PAYMENT)
+            attempt.perform(it, hotel.book, provider=hotel.provider, request="a room").token for it in (ROOM, CAR)
         )
         attempt.finish(attempt.cancel(cancelled).state)
     ledger.report(lost, "ended")

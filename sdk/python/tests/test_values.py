@@ -251,7 +251,7 @@ def test_a_fraction_that_no_float_holds_keeps_its_digits():
 
 def test_a_stripe_object_is_a_receipt_less_its_client_secret(ledger, task, bank):
     payment = stripe.PaymentIntent.construct_from({"id": "pi_1", "client_secret": "s", "metadata": {"a": "b"}}, "key")
-    pay = il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay")(
+    pay = il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay", purpose="charge", currency="usd")(
         lambda grant: grant.token and payment
     )
     assert ledger.run(task, "pay", lambda _: pay()) == {"id": "pi_1", "metadata": {"a": "b"}}

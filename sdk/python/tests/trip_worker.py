@@ -55,6 +55,8 @@ class Providers:
 
     def _find(self, claim, bar):
         entry = self.ask("find", token=claim.token, bar=bar)
+        if entry and entry["state"] == "stands":
+            return il.Finding("confirmed", entry["name"])
         return entry and (il.Finding("ended") if entry["state"] == "ended" else self._receipt(entry))
 
     @staticmethod
@@ -140,14 +142,21 @@ class Trip:
 
         self.kind, provider = intent.kind, self.providers.by_kind[intent.kind]
         request = {"kind": intent.kind, "name": name, "total": total, "late": late}
-        il.Attempt.current().perform(intent, call, provider=provider, request=request, amount=total, **options)
+        terms = {"amount": total} if "amends" in options else {"amount": total, "purpose": "book", "currency": "usd"}
+        il.Attempt.current().perform(intent, call, provider=provider, request=request, **terms | options)
 
     def stay(self, name, rate, nights=3, **options):
         self.perform(il.Intent("lodging", span=il.Span(0, nights)), name, rate * nights, **options)
 
     def pay(self, name="card", **options):
         bookings = [c for c in self.ledger.standing(self.task).effects if c.intent != PAYMENT]
-        self.perform(PAYMENT, name, sum(c.amount for c in bookings), needs=bookings, **options)
+        self.perform(PAYMENT, name, il.total(bookings), needs=bookings, **{"purpose": "charge"} | options)
+
+    def pay_the_difference(self):
+        """It leaves out this step's own change, so that a retry asks for the same."""
+        paid = sum(e.paid for e in self.ledger.entries(self.task) if e.kind == "payment" and e.key != self.step)
+        bookings = [c for c in self.ledger.standing(self.task).effects if c.intent != PAYMENT]
+        self.pay(purpose="add", key=self.step, amount=il.total(bookings) - paid)
 
     def stands(self, intent):
         return next((c for c in self.ledger.standing(self.task).effects if c.intent.kind == intent.kind), None)
@@ -161,13 +170,13 @@ def changes(trip):
     def extend(_):
         room = trip.stands(LODGING)
         trip.stay(room.request["name"], room.amount // room.intent.span.end, nights=4, amends=room)
-        trip.pay(amends=trip.stands(PAYMENT))
+        trip.pay_the_difference()
 
     def refund(attempt):
         if flight := trip.stands(FLIGHT):
             trip.kind = "flight"
             attempt.cancel(flight.token)
-        trip.pay(amends=trip.stands(PAYMENT))
+        trip.pay_the_difference()
 
     trip.run("flight", lambda _: trip.perform(FLIGHT, "TP 101", FARE))
     trip.run("hotel", lambda _: trip.stay(*(("Larch", 120) if trip.second else ("Harbour", 100)), if_differs="keep"))

@@ -21,6 +21,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
+from . import _tracing
 from ._core.call import Abandoned, Call, Unsent
 from ._core.cluster import Cluster
 from ._core.inbox import soon, wake
@@ -205,7 +206,7 @@ class Engine:
 
     def run(self, work: Work[T], send: Callable[[Any], object] | None = None) -> T:
         box: queue.SimpleQueue[Mail] = queue.SimpleQueue()
-        scope, call = Scope(), None
+        scope, call = _new_scope(), None
         try:
             self._submit(work, scope, box.put)
             while isinstance(mail := _receive(box), Call):
@@ -216,10 +217,13 @@ class Engine:
         except BaseException:
             self.abandon(scope)
             raise
+        finally:
+            if scope.waits is not None:
+                scope.waits.end()
         return _result(mail, call)  # type: ignore[no-any-return]
 
     async def arun(self, work: Work[T], send: Callable[[Any], Awaitable[object]] | None = None) -> T:
-        box, scope, call = _AsyncBox(), Scope(), None
+        box, scope, call = _AsyncBox(), _new_scope(), None
         try:
             self._submit(work, scope, box.put)
             while isinstance(mail := await box.receive(), Call):
@@ -230,6 +234,9 @@ class Engine:
         except BaseException:
             self.abandon(scope)
             raise
+        finally:
+            if scope.waits is not None:
+                scope.waits.end()
         return _result(mail, call)  # type: ignore[no-any-return]
 
 
@@ -245,6 +252,10 @@ def _after_fork() -> None:
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_after_fork)
+
+
+def _new_scope() -> Scope:
+    return Scope(_tracing.Waits() if _tracing.is_on() else None)
 
 
 def _receive(box: queue.SimpleQueue[Mail]) -> Mail:

@@ -22,7 +22,7 @@ _NO_PART = part_from(None, "", 0)
 class Grant(HasPart):
     """The right to make one provider call, which must carry `token` as its key or reference.
 
-    Read the token only when the call is about to leave. At an idempotent or fencing provider, a tool that
+    Read the token only when the call is about to leave. At a provider with `needs_token`, a tool that
     raises before then is known to have made no call.
     """
 
@@ -40,6 +40,8 @@ class Grant(HasPart):
         self._told: set[Write | None] = set()
         """Those whose refusal their own grant has raised. The tool may decline that item, and send the others."""
         self._bad_amount: Exception | None = None
+        self._denied: set[str] = set()
+        """The tokens of this call whose read has raised the refusal of an amount. Copies share it."""
         self._record_amount: Callable[[int, bool], Write | None] = lambda amount, before_call: None
         self._is_outage: Callable[[float], bool] = lambda waited: False
         self._given_up: list[Unavailable] = []
@@ -70,7 +72,7 @@ class Grant(HasPart):
             if grants:
                 grant._first, grant._exposed, grant._stop = grants[0]._first, grants[0]._exposed, grants[0]._stop
                 grant._given_up, grant._amount_writes = grants[0]._given_up, grants[0]._amount_writes
-                grant._told = grants[0]._told
+                grant._told, grant._denied = grants[0]._told, grants[0]._denied
             grants.append(grant)
         return grants
 
@@ -227,10 +229,12 @@ class Grant(HasPart):
         return True
 
     def _unjudged_amounts(self) -> list[Write]:
-        """The first read shows that the call is still to come, which `_charging` cannot know at a lookup provider."""
-        if self._exposed or "was" in self._first or self._pid != os.getpid():
+        """A token's first read shows that its call is still to come, which `_charging` cannot always know."""
+        if self._token in self._exposed or self._first.get("was") == "sealed" or self._pid != os.getpid():
             return []
         own = self._amount_writes.get(self._token)
+        if self._exposed:  # The batch sends one item at a time.
+            return [own] if own else []
         others = [write for write in list(self._amount_writes.values()) if write is not own and write not in self._told]
         return list(filter(None, [own, *others]))
 
@@ -242,9 +246,14 @@ class Grant(HasPart):
                 raise amount.failure
         except (Invalid, OverBudget, Stale) as error:
             self._bad_amount = error
+            self._denied.add(self._token)
             if amount is self._amount_writes.get(self._token):
                 self._told.add(amount)
             raise
+
+    def _was_denied(self) -> bool:
+        """The tool wanted the token for its call, and never got it."""
+        return self._token in self._denied and self._token not in self._exposed
 
     def _start_read(self) -> Write | None:
         """Returns what to wait for. Until the ledger knows of the read, it would void a call that went out."""
@@ -280,4 +289,5 @@ class Grant(HasPart):
 
     def _open(self) -> None:
         """Once the claim is committed, a read needs nobody's leave."""
+        self._amount_writes.clear()
         self._decide("read")

@@ -162,6 +162,11 @@ class Claim(HasPart):
         return self._amended
 
     @property
+    def cancel_key(self) -> str:
+        """A cancel's idempotency key. It is the same in each repeat, and new once a cancellation has failed."""
+        return f"{self.token}-cancel-{self.part.failed_cancels}"
+
+    @property
     def amount(self) -> int:
         if self.amount_unknown:
             raise LookupError(f"the amount of {self.token} is unknown, until a person settles it with one")

@@ -2,11 +2,13 @@
 
 import importlib
 import sys
-from collections.abc import Iterator
+import time
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from dataclasses import dataclass
 from typing import Any
 
-from ._model import Performed
+from ._model import Claim, Performed
 from .errors import Finished, name_of
 
 _API = "opentelemetry.trace"
@@ -60,6 +62,47 @@ def _traced(api: Any, name: str, **attributes: str) -> Iterator[TraceSpan]:
             current.set(outcome=name_of(error))
             started.set_status(api.StatusCode.ERROR, name_of(error))
             raise
+
+
+class Waits:
+    """The claims that one call into the SDK has waited for. The core notes them, and the caller's thread ends it."""
+
+    def __init__(self) -> None:
+        self.task = self.step = ""
+        self._waits: dict[str, _Waited] = {}
+        self.under_way: list[_Waited] | None = None
+        """None while the ledger has not said what is in the way."""
+
+    def begin(self, claims: Iterable[Claim]) -> None:
+        self.under_way = [self._waits.setdefault(c.token, _Waited(c, time.time_ns())) for c in claims]
+        for wait in self.under_way:
+            wait.ended = None
+
+    def pause(self) -> None:
+        for wait in self.under_way or ():
+            wait.ended = time.time_ns()
+        self.under_way = None
+
+    def end(self) -> None:
+        """Adds a span for each claim, under the current one."""
+        for wait in list(self._waits.values()):
+            claim = wait.claim
+            started = _api().get_tracer("intentledger").start_span("intentledger.wait", start_time=wait.began)
+            about = {
+                "token": claim.token,
+                "kind": claim.intent.kind,
+                "provider": claim.provider,
+                "claim_step": claim.step,
+            }
+            TraceSpan(started).set(task=self.task, step=self.step, **about)
+            started.end(wait.ended)
+
+
+@dataclass
+class _Waited:
+    claim: Claim
+    began: int
+    ended: int | None = None
 
 
 def trace_id() -> str:

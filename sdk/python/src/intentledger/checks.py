@@ -2,7 +2,8 @@
 
 Each takes functions that are all blocking or all async. One that raises makes the finding "unknown",
 or "throttled" if it raises Throttled. One may also return a Finding of its own, to give an amount or to
-say "ended". It must return Pending(receipt) whenever the provider's result is still to come.
+say "ended". It must return Pending(receipt) whenever the provider's result is still to come, and
+Finding("confirmed", receipt) once that result is final. A bare receipt leaves a pending effect pending.
 """
 
 import inspect
@@ -35,7 +36,7 @@ def fencing(find_or_bar: Ask) -> Chore:
 def lookup(search: Ask) -> Chore:
     """For a provider that can be searched by token. `search` returns the receipt, or None.
 
-    None frees the slot only after the provider's `late_call_bound`.
+    None frees the slot only after the provider's `late_call_bound`. Set its `needs_token` if every call carries one.
     """
     return _ready(lambda claim: _ask(search, claim, if_none="absent"))
 
@@ -106,7 +107,7 @@ def _found(receipt: Any, if_none: Outcome) -> Finding:
         return Finding("pending", receipt.receipt)
     if if_none != "exists" and receipt is not None and not receipt:
         raise Invalid(f"a search returned {receipt!r}: it must return a receipt, or None if there is none")
-    return Finding(if_none) if receipt is None else Finding("exists", receipt, receipt_only=True)
+    return Finding(if_none) if receipt is None else Finding("exists", receipt)
 
 
 def _failed(error: Exception) -> Finding:

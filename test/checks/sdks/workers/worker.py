@@ -215,6 +215,7 @@ class Try:
             intent = il.Intent(kind, dice.choice([subject, subject.upper(), f" {subject} "]), span)
             how = dice.choice(["keep", "replace", "refuse"])
             options = dict(provider=name, request=req, budget="card", amount=req["amount"], if_differs=how)
+            options |= dict(purpose="charge" if kind == "payment" else "book", currency="usd")
             try:
                 have = await self.perform(attempt, intent, options)
             except (il.Drift, il.Conflict, il.Differs, il.Kept) as refusal:

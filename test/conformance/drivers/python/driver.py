@@ -20,7 +20,7 @@ import intentledger as il
 from intentledger import _current
 
 BLOCKING = {"blocking": True, "asyncio": False}[sys.argv[1]]
-SINGLE = "provider", "replaces", "amends", "key", "of", "releases_rest"  # The options that a batch item lacks.
+SINGLE = "provider", "replaces", "amends", "key", "of", "releases_rest", "rollback"  # A batch item lacks these.
 ledger = il.Ledger() if BLOCKING else il.AsyncLedger()
 attempts, answers, commands = {}, {}, {}
 kept_grants, undone_refusals, true_time = [], [], time.time
@@ -146,7 +146,8 @@ def provider_of(c):
     def about(kind):
         def question(claim):
             amended = [] if kind == "cancel" and c.get("cancel") == "part" else [part.token for part in claim.amended]
-            return ask(ask=kind, provider=claim.provider, token=claim.token, request=claim.request, amended=amended)
+            known = {"token": claim.token, "request": claim.request, "amended": amended, "key": claim.cancel_key}
+            return ask(ask=kind, provider=claim.provider, **known)
 
         return question
 
@@ -157,6 +158,8 @@ def provider_of(c):
             return il.Pending(answer.get("receipt"))
         if answer.get("outcome") == "ended":
             return il.Finding("ended")
+        if answer.get("outcome") == "confirmed":
+            return il.Finding("confirmed", answer.get("receipt"))
         return answer.get("receipt") if answer.get("outcome", "exists") == "exists" else None
 
     search, repeat = asking(about("check"), receipt), asking(about("repeat"), receipt)
@@ -167,6 +170,7 @@ def provider_of(c):
     }
     check = checks.get(c.get("kind"), asking(about("check"), finding))
     settings = options(c, "late_call_bound_ms", "chore_timeout_ms", "pending_check_ms", "nothing_to_undo")
+    settings["needs_token"] = c.get("needs_token") in (True, "yes")
     cancel = None if c.get("cancel") == "none" else asking(about("cancel"), finding)
     return il.Provider(c["provider"], check=check, cancel=cancel, **settings)
 
@@ -204,21 +208,35 @@ async def arefuse(grant):
 
 def guard_of(c):
     def blocking():
-        ask(ask="wait", id=c["id"]).result()
+        if "ask" in c:
+            il.Attempt.current().ask(c["ask"])
+        elif c["guard"] == "pause":
+            il.Attempt.current().pause("manager")
+        else:
+            ask(ask="wait", id=c["id"]).result()
 
     async def awaiting():
-        await asyncio.wrap_future(ask(ask="wait", id=c["id"]))
+        if "ask" in c:
+            await il.AsyncAttempt.current().ask(c["ask"])
+        elif c["guard"] == "pause":
+            await il.AsyncAttempt.current().pause("manager")
+        else:
+            await asyncio.wrap_future(ask(ask="wait", id=c["id"]))
 
     return blocking if BLOCKING else awaiting
 
 
+def has_guard(c):
+    return "guard" in c or "ask" in c
+
+
 def perform(attempt, c):
     intent = intent_of(c, "kind", "subject", "check_in", "check_out")
-    if c.get("fail") == "guard":
-        return guarded(attempt, il.protect(provider=c["provider"], intent=intent, before=refuse)(call_of(c)))
-    if c.get("guard") == "wait":
-        terms = terms_of(c) | options(c, *SINGLE) | {"request": lambda: c["request"]}
-        return guarded(attempt, il.protect(intent=intent, before=guard_of(c), **terms)(call_of(c)))
+    if c.get("fail") == "guard" or has_guard(c):
+        terms = terms_of(c) | options(c, *SINGLE) | {"before": guard_of(c) if has_guard(c) else refuse}
+        if not c.get("priced"):
+            terms["request"] = lambda: c.get("request")
+        return guarded(attempt, il.protect(intent=intent, **terms)(call_of(c)))
     call = (refuse if BLOCKING else arefuse) if c.get("fail") == "unread" else call_of(c)
     return attempt.perform(intent, call, **terms_of(c), **options(c, *SINGLE))
 
@@ -227,14 +245,15 @@ def terms_of(c):
     """The options that a single call and an item of a batch share."""
     needs = [c["needs"]] if "needs" in c else [il.Intent(c["needs_kind"])] if "needs_kind" in c else []
     terms = options(c, "request", "budget", "amount", "if_differs", "on_loss", "purpose", "currency") | {"needs": needs}
-    terms |= options(c, "accounts", "exclusive")
+    terms |= options(c, "accounts", "exclusive", "in_loop")
     if c.get("priced"):
         terms |= {"amount": il.total, "request": lambda needs: ",".join(need.receipt for need in needs)}
     return terms
 
 
 def item_of(c, subject):
-    return il.Item(intent_of(c | {"subject": subject}, "kind", "subject", "check_in", "check_out"), **terms_of(c))
+    intent = intent_of(c | {"subject": subject}, "kind", "subject", "check_in", "check_out")
+    return il.Item(intent, **{"request": None} | terms_of(c))
 
 
 def guarded(attempt, tool):
@@ -267,14 +286,19 @@ def is_sealed(grant):
         return True
 
 
+def receipt_from(made):
+    """A protected tool returns its receipt, and `perform` its effect."""
+    return made.receipt if isinstance(made, il.Performed) else made
+
+
 def work_of(c):
     def blocking(attempt):
         ask(ask="work", id=c["id"]).result()
-        return perform(attempt, c).receipt
+        return receipt_from(perform(attempt, c))
 
     async def awaiting(attempt):
         await asyncio.wrap_future(ask(ask="work", id=c["id"]))
-        return (await perform(attempt, c)).receipt
+        return receipt_from(await perform(attempt, c))
 
     return blocking if BLOCKING else awaiting
 
@@ -305,7 +329,7 @@ async def do(c):
             return {"epoch": a.epoch}
         case "perform":
             p = await (abortable(c, perform, a, c) if BLOCKING else perform(a, c))
-            if "guard" in c:
+            if has_guard(c):
                 return {"receipt": p}
             reply = {
                 "provider": p.claim.provider,
@@ -362,7 +386,7 @@ async def do(c):
         case "keep":
             await sdk(a.keep, c["token"], needs=terms_of(c)["needs"] or None)
         case "cancel":
-            await sdk(a.cancel, c["token"])
+            await sdk(a.cancel, c["token"], **options(c, "rollback"))
         case "set_task":
             await sdk(ledger.set_task, c["task"], **settings_of(c))
         case "serve":
@@ -416,6 +440,8 @@ async def reply(c):
             line["cancelled"] = cancelled[0].receipt
         if isinstance(e, il.Refused):
             line |= {"standing": [claim.receipt for claim in e.standing], "advice": e.advice}
+        if isinstance(e, il.Paused):
+            line["approval"] = e.approval
         if isinstance(e, il.Undone):
             undone_refusals.append(e)
             line |= {"result": e.result, "undone": [claim.receipt for claim in e.claims]}

@@ -8,7 +8,6 @@ from ..errors import Conflict, LedgerError, NeedsUnmet, Refused, Stale, Unavaila
 from .attempt import UNANSWERED, AttemptState
 from .cluster import R
 from .ids import new_id
-from .level import refuse_old_node
 from .resolve import clear
 from .scope import GRACE, Scope, spawn
 
@@ -67,8 +66,6 @@ def take_early_grant(a: AttemptState, scope: Scope, request: pb.ClaimRequest) ->
 async def claim(a: AttemptState, scope: Scope, request: Request) -> list[pb.ClaimResponse]:
     """For each claim, returns a grant that is taken for this flight's call, or the effect that it is handed."""
     asker, disowned, members = _Asker(a, scope), -1, _members(request)
-    if any(member.terms is not None or member.accounts or member.exclusive for member in members):
-        refuse_old_node(a.begun)
     # The ledger may have taken an equal amendment that went unanswered for the repeat of an earlier attempt's.
     # Under a new id it would grant this one as a second.
     amendment = _amendment(members[0])

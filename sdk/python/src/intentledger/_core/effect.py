@@ -17,6 +17,8 @@ class Effect:
     """Completes `request` from the effects that it needs. It runs the caller's code, so not on the core's thread."""
     maker: Maker | None = None
     """Its function, if the caller has not stated what the call is."""
+    by_model: bool = False
+    """A model's tool makes it, under an adapter."""
     view: str = ""
     """The view that it is held to, in place of its attempt's."""
     rejected: bool = False

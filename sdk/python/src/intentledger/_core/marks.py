@@ -80,8 +80,12 @@ class Marks:
 
     def _record_amount(self, grant: Grant, amount: int, before_call: bool) -> Write:
         """On the tool's thread. After the call no failure may cost the tool its receipt, and the Commit repeats it."""
-        request = pb.MarkRequest(attempt=self._a.ref, token=grant._token, amount=amount, read=bool(grant._exposed))
-        return Write(self._loop, partial(self._mark_amount, request, before_call), needed=before_call)
+        is_read = grant._token in grant._exposed
+        request = pb.MarkRequest(attempt=self._a.ref, token=grant._token, amount=amount, read=is_read)
+        awaits_its_turn = bool(grant._exposed) and not is_read  # A later item of a batch. Its own read judges it.
+        return Write(
+            self._loop, partial(self._mark_amount, request, before_call or awaits_its_turn), needed=before_call
+        )
 
     async def _mark_tokens(self) -> None:
         await self._send([pb.MarkRequest(attempt=self._a.ref, token=token, read=True) for token in self._tokens])

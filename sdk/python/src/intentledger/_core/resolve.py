@@ -13,7 +13,7 @@ from .scope import Scope
 from .wait import Wait
 
 # To hold is to adopt provisionally: the drift guard still wants a word on it.
-How = Literal["hold", "keep", "cancel"]
+How = Literal["hold", "keep", "cancel", "rollback"]
 
 
 async def resolve(
@@ -42,7 +42,7 @@ async def _resolve(
     a: AttemptState, wait: Wait, token: str, how: How, rebase: pb.Rebase | None, turn: pb.TurnRef | None
 ) -> Claim:
     seq, seen = next(a.seq), a.seen
-    resolution = pb.Resolution.CANCEL if how == "cancel" else pb.Resolution.ADOPT
+    resolution = pb.Resolution.CANCEL if how in ("cancel", "rollback") else pb.Resolution.ADOPT
     while True:
         request = pb.ResolveRequest(
             attempt=a.ref,
@@ -51,6 +51,7 @@ async def _resolve(
             wait_ms=wait.next_ms(),
             resolution=resolution,
             provisional=how == "hold",
+            rollback=how == "rollback",
             rebase=rebase,
             seen=seen,
             turn=turn,
@@ -127,6 +128,6 @@ async def keep(
         return await adopt(a, scope, token, rebase, turn)
 
 
-async def cancel(a: AttemptState, scope: Scope, token: str, turn: pb.TurnRef | None = None) -> Claim:
+async def cancel(a: AttemptState, scope: Scope, token: str, turn: pb.TurnRef | None, *, rollback: bool) -> Claim:
     with a.flight(scope), a.drift.accounting():
-        return await resolve(a, a.wait(scope), token, "cancel", turn=turn)
+        return await resolve(a, a.wait(scope), token, "rollback" if rollback else "cancel", turn=turn)

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from concurrent.futures import CancelledError, Future
 from typing import Any, Self, TypeVar
 
+from .._tracing import Waits
 from ..errors import LedgerError
 
 T = TypeVar("T")
@@ -40,7 +41,9 @@ class Interruption:
 class Scope:
     """The lifetime of one call into the SDK. One task at a time waits in it."""
 
-    def __init__(self) -> None:
+    def __init__(self, waits: Waits | None = None) -> None:
+        self.waits = waits
+        """Only if the call is traced."""
         self.cause: Exception | None = None
         self._on_cancel: Callable[[], object] | None = None
 

@@ -19,7 +19,6 @@ from . import step as steps
 from .attempt import AttemptState, Step
 from .cluster import Cluster, R
 from .leases import Lease
-from .level import FULL_LEVEL
 from .observer import Observer
 from .scope import Scope
 
@@ -75,9 +74,7 @@ class _StandIn:
         """None stands for an empty answer."""
         match request:
             case pb.BeginRequest():
-                return pb.BeginResponse(
-                    attempt=pb.Attempt(task=self._task, step=self._step, epoch=1), view="observed", level=FULL_LEVEL
-                )
+                return pb.BeginResponse(attempt=pb.Attempt(task=self._task, step=self._step, epoch=1), view="observed")
             case pb.ClaimRequest():
                 return await self._grant(request)
             case pb.ClaimAllRequest():

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from itertools import groupby
 from operator import attrgetter
@@ -226,6 +227,8 @@ async def _correct(cluster: Cluster, finding: pb.Finding, wrong: Any) -> Claim:
 
 
 async def settle(cluster: Cluster, task: str, token: str, finding: Finding, note: str, corrects: Any) -> Claim:
+    if finding.outcome == "confirmed":  # A person's "exists" is a verdict too.
+        finding = replace(finding, outcome="exists")
     message = finding_message(task, token, finding)
     message.manual, message.note = True, note
     listed = (await get_task(cluster, task)).open if finding.outcome == "kept" else []

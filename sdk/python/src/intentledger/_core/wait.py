@@ -23,12 +23,17 @@ class Wait:
         self._slice = min(2 * lease, patience / 2, _MAX_SLICE)
         self._start = time.monotonic()
         self._round = 0.0
+        self._is_a_look = False
 
     def _elapsed(self) -> float:
         return time.monotonic() - self._start
 
     def next_ms(self) -> int:
+        """A request that waits and then succeeds names no claim, so a traced call first looks at what is in its way."""
         self._round = self._elapsed()
+        self._is_a_look = self.scope.waits is not None and self.scope.waits.under_way is None
+        if self._is_a_look:
+            return 0
         return math.ceil(1000 * max(min(self._slice, self._limit - self._round), 0))
 
     def over(self) -> bool:
@@ -39,6 +44,11 @@ class Wait:
 
     async def again(self, refusal: Refused) -> None:
         """Returns when it is time for another request. Raises the refusal if patience has run out."""
+        if self.scope.waits is not None:
+            self.scope.waits.begin(refusal.claims)
+        was_a_look, self._is_a_look = self._is_a_look, False
+        if was_a_look and not self.over():
+            return
         if isinstance(refusal, Unresolved) and refusal.ahead:  # Its turn gives up on calls that do not move.
             await self.scope.wait(asyncio.sleep(self._round + MIN_ROUND - self._elapsed()))
             self._start, self._round = time.monotonic(), 0

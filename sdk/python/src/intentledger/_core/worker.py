@@ -29,7 +29,7 @@ _log = logging.getLogger("intentledger")
 _IDLE_POLLS, _EXTRA_WAIT = 2, 1.0
 _MAX_WORKING_IDS = 1000
 _ANSWERS = {
-    pb.ChoreKind.CHECK: ("exists", "pending", "ended", "barred", "absent", "unknown", "throttled"),
+    pb.ChoreKind.CHECK: ("exists", "pending", "confirmed", "ended", "barred", "absent", "unknown", "throttled"),
     pb.ChoreKind.CANCEL: ("cancelled", "kept", "ended", "unknown", "throttled"),
 }
 
@@ -160,6 +160,8 @@ class Server:
                 if not isinstance(answer, Finding) or answer.outcome not in _ANSWERS[kind]:
                     raise Invalid(f"a {kind.name.lower()} must return a Finding that is one of {_ANSWERS[kind]}")
                 finding = finding_message(claim.task, claim.token, answer)
+                if answer.outcome == "exists" and not finding.pending:
+                    self._withhold_verdict(finding, claim)
                 if answer.outcome == "cancelled" and chore.claim is not None and chore.claim.amended:
                     finding.covers_amendments = answer.covers_amendments or claim._amended_was_read
             except Invalid as e:
@@ -168,6 +170,14 @@ class Server:
             finding.chore_id, finding.stamped_in_future = chore.id, claim.claimed_at > present
             findings.append(finding)
         return findings
+
+    def _withhold_verdict(self, finding: pb.Finding, claim: Claim) -> None:
+        """A record that a check has merely found may still say "on request"."""
+        finding.receipt_only = True  # The effect may have become pending since its chore was handed out.
+        if claim.pending:
+            finding.pending, finding.receipt = True, claim.raw_receipt
+            advice = 'return Finding("confirmed", receipt) once it is final, and Pending(receipt) until then'
+            self._warn(f"{claim.token} stays pending, since its check gave no verdict", Invalid(advice))
 
     async def _run(self, batch: _Batch, function: Callable[[Any], Any], argument: Any) -> Any:
         async with asyncio.timeout(self._provider.timeout):

@@ -47,17 +47,19 @@ class Stripe:
         """
         _webhooks.handle(self._client, ledger, self._client.construct_event(body, signature, secret))
 
-    def _repeat(self, claim: Claim) -> Made:
+    def _repeat(self, claim: Claim) -> Finding:
+        """A call's receipt is Pending until it is final, and that overrides "confirmed"."""
         with _throttling():
-            return _calls.planned(self._client, claim).send(claim.token)
+            return Finding("confirmed", _calls.planned(self._client, claim).send(claim.token))
 
-    def _search(self, claim: Claim) -> Made | Finding | None:
+    def _search(self, claim: Claim) -> Finding | None:
         """The index lags, and a stored 500 may be completed at any time, so only a hit means anything."""
         with _throttling():
             try:
-                return _calls.planned(self._client, claim).find(claim.token)
+                found = _calls.planned(self._client, claim).find(claim.token)
             except Declined:
                 return Finding("ended" if claim.pending else "barred")
+        return None if found is None else Finding("confirmed", found)
 
     def _cancel(self, claim: Claim) -> Finding:
         try:

@@ -19,7 +19,7 @@ from .._blocking import Attempt, Ledger
 from .._engine import Pulse, while_waiting
 from .._input import whole
 from .._model import Intent
-from .._one_call import OneCall, one_call_of
+from .._one_call import OneCall, comparing, one_call_of
 from .._protect import arguments_of, from_arguments
 from ..errors import (
     Conflict,
@@ -108,7 +108,9 @@ def as_step(
             signed = {**options, **order, "decisions": [this.signature()]}
             task, step, options = task_of(arguments), step_of(arguments), cast(StepOptions, signed)
             call = None if approval is not None else one_call_of(function, task, step, args, kwargs)
-            return task, step, options if call is None else call.joined_to(options), call
+            if call is None:
+                return task, step, comparing(options, function, task, step, args, kwargs), None
+            return task, step, call.joined_to(options), call
 
         def approval_in(attempt: BaseAttempt, args: Any, kwargs: Any) -> Approval:
             attempt._state.calls.by_adapter = True

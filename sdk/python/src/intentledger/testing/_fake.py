@@ -28,7 +28,10 @@ class FakeProvider:
         self._barred: set[str] = set()
 
     def act(self, token: str, receipt: T) -> T:
-        """Makes an effect, and returns its receipt. Raises Declined for a token that is barred or cancelled."""
+        """Makes an effect, and returns its receipt. Raises Declined for a token that is barred or cancelled.
+
+        Its check calls the effect final, unless the receipt is a Pending.
+        """
         if receipt is None:
             raise ValueError("give a receipt other than None, which a check would take for no effect")
         with self._lock:
@@ -71,7 +74,7 @@ class FakeProvider:
     def _find_or_bar(self, claim: Claim) -> Finding:
         with self._lock:
             if claim.token in self._receipts:
-                return Finding("exists", self._receipts[claim.token])
+                return Finding("confirmed", self._receipts[claim.token])
             self._barred.add(claim.token)
             return Finding("barred")
 

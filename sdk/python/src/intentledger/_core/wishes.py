@@ -1,0 +1,36 @@
+"""One effect answers one call of an attempt, or "keep" would drop a second mail without a word."""
+
+from typing import NamedTuple
+
+from .._gen.intentledger.v1 import ledger_pb as pb
+from .._model import Claim
+from ..errors import Differs, words
+from .effect import Effect
+
+_TAKEN = "Not done: another call of this attempt already has the effect below. A second one needs its own subject."
+
+
+class _Answered(NamedTuple):
+    call: int
+    """A hash, since a request may be large."""
+    differs: bool
+
+
+class Wishes:
+    """By token, the first call that each effect has answered."""
+
+    def __init__(self) -> None:
+        self._first: dict[str, _Answered] = {}
+
+    def note(self, effect: Effect, answer: pb.ClaimResponse) -> Differs | None:
+        """Gives the refusal of a second, different call. A model is told what was kept, so its call is not refused."""
+        if answer.claim is None or (effect.by_model and answer.differs):
+            return None
+        r = effect.request
+        call = hash((r.provider, r.tool, r.request, r.amount))
+        first = self._first.setdefault(answer.claim.token, _Answered(call, answer.differs))
+        if effect.by_model or first.call == call or not (first.differs or answer.differs):
+            return None
+        held = Claim(answer.claim)
+        why = f"DIFFERS: {held.token} has answered another call of this attempt; give this call its own subject"
+        return Differs(why, [held], words(_TAKEN, [held]))

@@ -1,0 +1,43 @@
+"""In plain code, one effect answers one call of an attempt."""
+
+import pytest
+
+import intentledger as il
+
+MAIL = il.Intent("email")
+
+
+@pytest.fixture
+def send(hotel):
+    def send(attempt, text, if_differs="keep"):
+        terms = {"provider": hotel.provider, "request": text, "if_differs": if_differs}
+        return attempt.perform(MAIL, lambda grant: hotel.book(grant, text), **terms).receipt
+
+    return send
+
+
+@pytest.mark.parametrize(("first", "second"), [("keep", "keep"), ("refuse", "keep"), ("keep_or_swap", "keep_or_swap")])
+def test_a_second_different_call_is_refused_in_the_first_run_and_in_its_retry(client, task, hotel, send, first, second):
+    for _ in range(2):
+        attempt = client.begin(task, "notify", takeover=True)
+        assert send(attempt, "on it", first) == send(attempt, "on it", second) == "on it"
+        with pytest.raises(il.Differs, match="its own subject"):
+            send(attempt, "done", second)
+    assert hotel.standing() == ["on it"]
+
+
+def test_a_retry_keeps_one_other_choice_and_no_second(client, task, send):
+    send(client.begin(task, "notify"), "on it")
+    retry = client.begin(task, "notify", takeover=True)
+    assert send(retry, "working on it") == send(retry, "working on it") == "on it"
+    for text in "done", "on it":
+        with pytest.raises(il.Differs):
+            send(retry, text)
+
+
+def test_a_batch_refuses_only_the_item_that_would_be_dropped(ledger, task, hotel, send):
+    items = [il.Item(intent, request="done", if_differs="keep") for intent in (MAIL, il.Intent("sms"))]
+    with ledger.begin(task, "notify") as attempt:
+        send(attempt, "on it")
+        ends = attempt.perform_all(items, lambda grants: list(map(hotel.book, grants)), provider=hotel.provider)
+    assert [type(end) for end in ends] == [il.Differs, il.Performed]
