@@ -170,7 +170,11 @@ func aLateGrantIsDeclined(t *trip) {
 		_, err := a.Perform(t.ctx, t.opaque.stay(from, to))
 		wantErr(t, err, client.ErrConflict)
 		wantErr(t, end(client.Declined(nil)), client.ErrNotPerformed)
-		res, err := t.client.Do(t.ctx, t.lastOp(func(op *v1.Op) bool { return op.GetClaim() != nil }))
+		late := t.lastOp(func(op *v1.Op) bool { return op.GetClaim() != nil }).CloneVT()
+		_, err = t.client.Do(t.ctx, late)
+		wantErr(t, err, client.ErrConflict)
+		late.GetClaim().Seq += 100 // Below cluster level 7, the copy is granted as it is.
+		res, err := t.client.Do(t.ctx, late)
 		must(t, err)
 		equal(t, "the late copy is granted", res.GetClaim().Granted, true)
 	}
