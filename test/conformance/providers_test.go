@@ -149,7 +149,7 @@ func (w *providers) chore(kind, provider, token string) fields {
 	case b != nil && b.pending && w.check == "settled":
 		return fields{"outcome": "confirmed", "receipt": b.receipt}
 	case b != nil && b.pending && w.check == "bare":
-		return fields{"outcome": "exists", "receipt": b.receipt}
+		return fields{"outcome": "exists", "receipt": b.receipt + " as it is now"}
 	case b != nil && b.pending:
 		return fields{"outcome": "pending", "receipt": b.receipt}
 	case b != nil:
