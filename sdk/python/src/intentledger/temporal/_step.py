@@ -4,6 +4,7 @@ import asyncio
 import contextvars
 import functools
 import inspect
+import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, ParamSpec, TypeVar, cast
@@ -96,7 +97,7 @@ def as_step(
                 lease=lease,
                 patience=patience,
                 rank=_rank(info, whole("round", round_of(arguments), 32)),
-                deadline=limit.total_seconds() if limit and limit.days < 30 else None,  # Unset can show as years.
+                deadline=None if not limit else limit.total_seconds() if limit.days < 30 else math.inf,
                 requires=requires_of(arguments),
                 allow_undone=allow_undone,
                 leave_unfounded=leave_unfounded,
