@@ -9,3 +9,5 @@ A model tester found it. A bank answered a failure with an id and `"charged": 0`
 **Fix.** The name must match too, or be `amount`, `total`, `price` or `currency` with a value other than 0.
 
 Tests: `TestAnIdempotentToolMayAnswerWithAnID`.
+
+The guess has since been deleted, with its script and test: every tool needs a `done` ([A408](A408-mcp-answer-with-only-an-id-blocks-its-task.md)).

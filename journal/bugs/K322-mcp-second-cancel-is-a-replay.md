@@ -11,3 +11,5 @@ A proxy's cancel sends `{token}` as its idempotency key. The bank reports `undo_
 **Fix.** After a failed cancellation, the proxy sends no cancel that uses `{token}`, since it cannot tell a replay. It answers KEPT, and the effect stays listed.
 
 **Test.** `TestSuccessNeedsEvidence`, with a second cancel.
+
+A cancel that uses `{cancel_key}` is sent again, with a new key. The same test has that case.

@@ -1,6 +1,6 @@
 # K80: another proxy process charges beside a refused booking
 
-Status: fixed on one machine, and a limit across machines.
+Status: fixed.
 
 A tester (a model) suspected it in 5cb80ac, and a developer (a model) staged it. With a proxy for each call, or for each server, a dearer hotel was refused as "you already have this instead".
 Its price was then charged for the room that stood, though the charge had `needs`.
@@ -22,7 +22,10 @@ The same note closes [K81](K81-turn-pays-the-price-of-an-amended-repeat.md)'s le
 
 Test: `TestAChargeKnowsOfABookingThatCouldNotReachTheLedger`.
 
-**The limit.** Take a room of 300 and a charge of 900. In one run that is the room and its fees. In the other, a proxy on another machine was cut off as it tried to book a room of 900.
+**Across machines.** Take a room of 300 and a charge of 900. In one run that is the room and its fees. In the other, a proxy on another machine was cut off as it tried to book a room of 900.
 The paying proxy and the ledger see the same in both.
 
-`test/finds/admitted/mcp_proxy_misses_a_failure_on_another_machine.py` shows it.
+So a payment for bookings that another process made goes at once only if it is their exact total. The model confirms any other amount with `despite`.
+A model may confirm blindly. If the payment has no `needs` and nothing stands, an unheard failure is still missed: that run is the same as a task that only pays.
+
+Test: `TestTheProxyAssumesNothingThatTheFileDoesNotState`, "a booking failed where no ledger heard of it".

@@ -3,8 +3,19 @@ package mcp
 import (
 	"testing"
 
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
 	"intentledger/internal/tools/localcluster/clustertest"
 )
+
+// ofTheRoom is its exact price, which a payment needs in order to go at once for another proxy's booking.
+var ofTheRoom = object{"cents": 42050}
+
+// expectConfirmed is for a payment of any other amount.
+func (a *agent) expectConfirmed(call *mcp.CallToolParams) {
+	a.Helper()
+	a.expect(tool(call.Name, call.Arguments.(object), object{"despite": a.expect(call, isThePriceRight)}), "ok")
+}
 
 func (w *world) bookForBo() {
 	a := w.start()
@@ -47,7 +58,7 @@ func TestAnAdditionToAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
 				"purpose": "add", "of": {"id": "{result.id}"}, "key": "night", "amount": "{args.cents}"}`)
 			more := object{"id": "C1", "cents": night}
 			w.start().expect(harbour("Quayside"), "ok")
-			w.start().expect(pay(), "ok")
+			w.start().expectConfirmed(pay())
 			if goodwill > 0 {
 				w.start().expect(refund(int(goodwill)), "ok")
 			}
@@ -64,12 +75,12 @@ func TestAnAdditionToAChargeKnowsOfAnotherProxysFailedBooking(t *testing.T) {
 	})
 }
 
-func TestACallThatNamedNoGuestIsMadeGoodByItsCorrection(t *testing.T) {
+func TestACallThatNamedNoGuestStopsNoPaymentOfWhatStands(t *testing.T) {
 	w := newWorld(t, clustertest.Start(t, 1).Addrs())
 	w.addCards()
 	w.start().expect(harbour("Quayside", object{"guest": nil}), "error: Not done")
 	w.start().expect(harbour("Quayside"), "ok")
-	w.start().expect(pay(), "ok")
+	w.start().expect(pay(ofTheRoom), "ok")
 }
 
 func TestACallThatNamedNoGuestIsNotMadeGoodByOtherNights(t *testing.T) {
@@ -112,6 +123,6 @@ func (w *world) holdAndCaptureOneNight() {
 	w.set("tools.capture.key", `"{args.return_id}"`)
 	w.set("tools.capture.releases_rest", "")
 	w.start().expect(harbour("Quayside"), "ok")
-	w.start().expect(tool("authorize", object{"guest": "ann", "cents": 100000}), "ok")
+	w.start().expectConfirmed(tool("authorize", object{"guest": "ann", "cents": 100000}))
 	w.start().expect(tool("capture", object{"id": "P1", "cents": 42050, "return_id": "night 1"}), "ok")
 }

@@ -27,6 +27,7 @@ func TestSuccessNeedsEvidence(t *testing.T) {
 		"an id alone, with no search":             noBooking(`{"id": "R1"}`, "providers.harbour.check", "providers.harbour.late_call_bound"),
 		"a failure beside a nested id":            nestedFailure,
 		"a second cancel that may be a replay":    replayedCancel,
+		"one with a key of its own":               secondCancelHasANewKey,
 		"an odd status that the search confirms":  oddStatusConfirmed,
 		"plain text that the search confirms":     plainTextConfirmed,
 		"a decline in wrapped JSON":               wrappedDecline,
@@ -80,6 +81,18 @@ func replayedCancel(w *world, _ *cards) {
 	if len(w.listed()) != 1 {
 		w.Fatal("the room is not listed")
 	}
+}
+
+func secondCancelHasANewKey(w *world, _ *cards) {
+	cancels, a := w.recordCancels(`{"id": "{token}", "key": "{cancel_key}"}`), w.start()
+	a.expect(harbour("Quayside"), "ok")
+	token := w.firstEffect().Token
+	a.expect(cancelBooking(token), "ok: Cancelled")
+	w.cancelledWith(cancels, `{"id":"`+token+`","key":"`+token+`-cancel-0"}`)
+	_, err := w.ledger().Report(w.Context(), client.Report{Token: token, Outcome: client.ReportUndoFailed})
+	w.must(err)
+	a.expect(cancelBooking(token), "ok: Cancelled")
+	w.cancelledWith(cancels, `{"id":"`+token+`","key":"`+token+`-cancel-1"}`)
 }
 
 func plainTextConfirmed(w *world, _ *cards) {
@@ -191,6 +204,7 @@ func badRequestAfterBooking(w *world, _ *cards) {
 }
 
 func missingCapability(w *world, _ *cards) {
+	w.set("tools.harbour_book.asks_first", "true")
 	w.answeredWith(`"error": {"code": -32021, "message": "elicitation is required"}`, false)
 	a := w.start()
 	a.expect(harbour("Quayside"), `error: Not done: the tool asked for more input.*had no effect`)

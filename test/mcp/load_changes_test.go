@@ -53,7 +53,7 @@ func TestLateRetriesChangeNothingWhileProxiesAndANodeDie(t *testing.T) {
 			for !over.Load() {
 				guest := object{"guest": fmt.Sprint("guest-", trips.Add(1))}
 				room := object{"id": insist(harbour("Quayside", guest), `ok: .*"(B\d+)"`)}
-				charge := object{"id": insist(pay(guest), `ok: .*"(C\d+)"`)}
+				charge := object{"id": insist(pay(guest, ofTheRoom), `ok: .*"(C\d+)"`)}
 				insist(refund(5000, guest, charge), "ok")
 				insist(refund(2000, guest, charge), "ok")
 				insist(discount(5000, guest, room), "ok")
@@ -63,7 +63,7 @@ func TestLateRetriesChangeNothingWhileProxiesAndANodeDie(t *testing.T) {
 				if token := insist(tool("harbour_cancel", guest, room), `(?:ok|error: Not done: it has been changed since.*"despite": "(\w+)")`); token != "" {
 					insist(tool("harbour_cancel", guest, room, object{"despite": token}), "ok")
 				}
-				for _, late := range []*mcp.CallToolParams{harbour("Quayside", guest), pay(guest), refund(5000, guest, charge), discount(5000, guest, room)} {
+				for _, late := range []*mcp.CallToolParams{harbour("Quayside", guest), pay(guest, ofTheRoom), refund(5000, guest, charge), discount(5000, guest, room)} {
 					if text := redeliveries.call(t.Context(), late); late.Name == "harbour_book" && !strings.HasPrefix(text, "error") {
 						t.Errorf("the late booking for %v answered %q", guest, text)
 					}
@@ -84,7 +84,7 @@ func TestLateRetriesChangeNothingWhileProxiesAndANodeDie(t *testing.T) {
 	callers.Wait()
 
 	w.holds()
-	cards.hold(w, trips.Load()*23100)
+	cards.hold(w, trips.Load()*35150)
 	w.hasTakenOff(off, trips.Load()*7000)
 	if int64(len(cards.charges)) != trips.Load() {
 		t.Errorf("%d trips made %d charges", trips.Load(), len(cards.charges))

@@ -231,8 +231,8 @@ func secondChargeAfterStale(w *world, c *cards) {
 	a.expect(part("deposit", 10000), `error: Not done: .*has changed since you last looked`)
 	a.expect(part("balance", 32050), isThePriceRight)
 	c.hold(w, 0)
-	a.expect(part("deposit", 10000), "ok")
-	a.expect(part("balance", 20000), "ok")
+	a.expectConfirmed(part("deposit", 10000))
+	a.expectConfirmed(part("balance", 20000))
 	c.hold(w, 30200)
 }
 
@@ -287,7 +287,7 @@ func chargeAfterFailureElsewhere(booking *mcp.CallToolParams, answer string) fun
 	}
 }
 
-const anotherCallFailed = `error: Not done: another call for this task did not go as asked.*"despite": "(\w+)"`
+const anotherCallFailed = `error: Not done: this amount is not the total of what stands.*"despite": "(\w+)"`
 
 func chargeWithNoNeeds(booking *mcp.CallToolParams, answer string) func(*world, *cards) {
 	return func(w *world, c *cards) {
@@ -320,7 +320,7 @@ func chargesThroughTheirOwnProxy(w *world, c *cards) {
 		part := object{"reason": reason}
 		payments.expect(pay(part, object{"despite": payments.expect(pay(part), isThePriceRight)}), "ok")
 	}
-	payments.expect(pay(object{"reason": "tip"}), "ok")
+	payments.expect(pay(object{"reason": "the room"}, ofTheRoom), "ok")
 }
 
 func chargeOfWhatStands(w *world, c *cards) {
@@ -336,8 +336,8 @@ func chargeAfterOtherFailures(w *world, c *cards) {
 	more := object{"in_addition_to": w.start().expect(harbour("Dockside", nextStay), oneMore)}
 	w.start().expect(harbour("Dockside", nextStay, more), "ok")
 	w.start().expect(harbour("Bo's", ofBo), oneMore)
-	w.start().expect(pay(), "ok")
-	c.hold(w, 30100)
+	w.start().expect(pay(object{"cents": 84100}), "ok")
+	c.hold(w, 84200)
 }
 
 func keepAfterUnseenChange(restarts bool, refusal string) func(*world, *cards) {

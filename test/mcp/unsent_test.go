@@ -118,8 +118,11 @@ func badInput(w *world) {
 	w.holds("Alpine")
 }
 
+const aQuestion = `"result": {"resultType": "input_required", "inputRequests": {"ok": {"method": "elicitation/create", "params": {"message": "Book it?"}}}}`
+
 func asksForInput(w *world) {
-	w.answeredWith(`"result": {"resultType": "input_required", "inputRequests": {"ok": {"method": "elicitation/create", "params": {"message": "Book it?"}}}}`, false)
+	w.set("tools.harbour_book.asks_first", "true")
+	w.answeredWith(aQuestion, false)
 	a := w.start()
 	a.expect(harbour("Quayside"), `error: Not done: the tool asked for more input.*had no effect`)
 	a.expect(summit("Alpine"), `ok`)

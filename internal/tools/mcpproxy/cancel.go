@@ -14,6 +14,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
+	"intentledger/internal/server/ledger"
 )
 
 // The agent's call of a cancel tool is never forwarded, or the ledger would go on holding a
@@ -65,11 +66,26 @@ func (c *Config) cancelSchema(schema object, cancels []*cancel) object {
 // cancelCall returns how a claim's effect is undone, or nil if this proxy cannot do that.
 func (c *Config) cancelCall(claim *client.Claim) (*cancel, object) {
 	if p := c.Providers[claim.Provider]; p != nil && p.Cancel != nil {
-		if args, err := c.argumentsFor(p.Cancel.Arguments, original(claim)); err == nil {
+		if args, err := c.cancelArguments(p.Cancel, claim); err == nil {
 			return p.Cancel, args
 		}
 	}
 	return nil, nil
+}
+
+// offersCancel reports whether a model may cancel an effect that has a cancellation. Other steps' effects are
+// theirs to cancel, unless the file says otherwise. An import that names no step is every step's.
+func (c *Config) offersCancel(claim *client.Claim) bool {
+	if c.Providers[claim.Provider].Cancel.OtherSteps || c.toolOf(original(claim)) != nil {
+		return true
+	}
+	for _, t := range c.Tools {
+		usesStep := t.Amends == nil && t.Step.pattern(func(p part) bool { return p.source != "" }).MatchString(claim.Step)
+		if usesStep || claim.Step == ledger.DefaultImportStep && sameName(t.Kind, claim.Intent.Kind) {
+			return true
+		}
+	}
+	return false
 }
 
 // cancelsWhole reports whether the configured cancellation is known to undo all of an effect. It names
@@ -193,6 +209,8 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object, cit
 		taskArgs = with(taskArgs, ref.path, at(given, ref.path))
 	}
 	switch {
+	case len(picked) == 1 && !p.config.offersCancel(picked[0]):
+		return notDone("another part of the task, the step %q, made this, so you may not cancel it. It stands. Tell the user.", clip(picked[0].Step)), false
 	case len(picked) == 1 && p.hasUnseenAmendment(picked[0]) && cited != picked[0].Token:
 		return notDone("it has been changed since it was made, perhaps by someone else, and is now:\n%s\nOnly if you want to cancel it even so, call again with %q: %q.",
 			p.describe(picked, taskArgs), despite, picked[0].Token), false

@@ -42,7 +42,7 @@ func (p *Proxy) describe(claims []*client.Claim, taskArgs object) string {
 		if shown { // A repeat of the call would be given the same.
 			line += ". Result: " + strings.Join(strings.Fields(clip(stored(claim.Receipt).text())), " ")
 		}
-		if u, args := p.config.cancelCall(claim); u != nil && !isCancelled(claim) {
+		if u, args := p.config.cancelCall(claim); u != nil && !isCancelled(claim) && p.config.offersCancel(claim) {
 			args = u.naming(args)
 			for name, value := range taskArgs {
 				args[name] = cmp.Or(args[name], value)

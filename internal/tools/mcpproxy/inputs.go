@@ -73,17 +73,28 @@ func (c *Config) toolOf(claim *client.Claim) *tool {
 
 // argumentsFor fills in arguments from a claim.
 func (c *Config) argumentsFor(a arguments, claim *client.Claim) (object, error) {
+	return a.fill(c.scopeOf(claim))
+}
+
+// cancelArguments name an effect by its first call. Their key is that of the effect as it is now.
+func (c *Config) cancelArguments(u *cancel, effect *client.Claim) (object, error) {
+	values := c.scopeOf(original(effect))
+	values[fromCancelKey] = client.CancelKey(effect)
+	return u.Arguments.fill(values)
+}
+
+func (c *Config) scopeOf(claim *client.Claim) scope {
 	req, err := journaled(claim)
 	if err != nil { // An SDK's request is the arguments themselves.
 		req = request{}
 		_ = parseJSON(claim.Request, &req.Arguments) // If it is no object, {args.NAME} has no value.
 	}
-	return a.fill(scope{
+	return scope{
 		fromToken:  *cmp.Or(req.Key, &claim.Token),
 		fromArgs:   req.Arguments,
 		fromResult: stored(claim.Receipt).document(),
 		fromEnv:    merged(c.variablesImpliedBy(claim), req.Env),
-	})
+	}
 }
 
 // variablesImpliedBy is for a claim that records no variables, as one from an SDK or from release 0.2.

@@ -19,7 +19,7 @@ func (t *tool) effect(args object) (client.Step, client.Effect, error) {
 	}
 	r := reader{args: args}
 	step := client.Step{Task: r.text(t.Task), Name: r.text(t.Step)}
-	e := client.Effect{Provider: t.Provider, Budget: t.Budget, Intent: r.intent(t.slot()), CancelOnLoss: t.OnLoss != "", Exclusive: t.Exclusive, SendsToken: true}
+	e := client.Effect{Provider: t.Provider, Budget: t.Budget, Intent: r.intent(t.slot()), CancelOnLoss: t.OnLoss != "", Exclusive: t.Exclusive, InLoop: t.InLoop, SendsToken: true}
 	e.AmountIsZero = true // The arguments are the whole call, so a check may repeat it whatever its amount.
 	for _, need := range t.Needs {
 		e.Needs = append(e.Needs, client.NeedIntent(r.intent(need)))

@@ -199,5 +199,6 @@ func shownAsStale(err error) []*client.Claim {
 
 func (p *Proxy) timed(s client.Step) client.Step {
 	s.Lease, s.Patience, s.StandsAlone = p.config.Lease.Duration, p.config.Wait.Duration, true
+	s.Deadline = client.NoDeadline // The file's wait and timeout bound a call, and may come to more than the default hour.
 	return s
 }

@@ -12,10 +12,11 @@ import (
 
 // What a template can draw on.
 const (
-	fromArgs   = "args"
-	fromResult = "result"
-	fromToken  = "token"
-	fromEnv    = "env"
+	fromArgs      = "args"
+	fromResult    = "result"
+	fromToken     = "token"
+	fromEnv       = "env"
+	fromCancelKey = "cancel_key"
 )
 
 // template is a text with placeholders, such as "trip-{args.trip_id}". nil is none given.
@@ -31,7 +32,7 @@ func (p part) String() string {
 
 var (
 	pieces      = regexp.MustCompile(`\{\{|\}\}|\{[^{}]*\}?|\}|[^{}]+`)
-	placeholder = regexp.MustCompile(`^\{(?:(token)|(args|result|env)\.([^\s.]+(?:\.[^\s.]+)*))\}$`)
+	placeholder = regexp.MustCompile(`^\{(?:(token|cancel_key)|(args|result|env)\.([^\s.]+(?:\.[^\s.]+)*))\}$`)
 )
 
 func parseTemplate(text string) (template, error) {
@@ -43,7 +44,7 @@ func parseTemplate(text string) (template, error) {
 		case !strings.ContainsAny(piece, "{}"):
 			t = append(t, part{text: piece})
 		case m == nil:
-			return nil, fmt.Errorf("%s is none of {args.NAME}, {env.NAME}, {result.NAME} and {token}; for a plain brace, write two", piece)
+			return nil, fmt.Errorf("%s is none of {args.NAME}, {env.NAME}, {result.NAME}, {token} and {cancel_key}; for a plain brace, write two", piece)
 		case m[2] != fromEnv:
 			t = append(t, part{source: m[1] + m[2], path: m[3]})
 		case variable(m[3]) == "":
@@ -119,7 +120,7 @@ func (a *arguments) UnmarshalJSON(data []byte) (err error) {
 
 // variesByEffect reports whether a part of an arguments document draws on a claim's own call.
 func variesByEffect(doc any) bool {
-	return slices.ContainsFunc(refsIn(doc), func(p part) bool { return p.source != fromEnv })
+	return slices.ContainsFunc(refsIn(doc), func(p part) bool { return p.source != fromEnv && p.source != fromCancelKey })
 }
 
 // refsIn returns the placeholders in any part of an arguments document.

@@ -61,7 +61,7 @@ func (c *call) refuseUnseen(needs []*client.Claim, refund string) *mcp.CallToolR
 		}
 		needs = c.standingFor()
 		token = c.needsToken(needs, nil)
-		refusal = notDone("another call for this task did not go as asked, so this one was not sent. What stands:\n%s\nOnly if this call is right even so, call again with %q: %q.",
+		refusal = notDone("this amount is not the total of what stands, and another call for this task may not have gone as asked, so this one was not sent. What stands:\n%s\nOnly if this call is right even so, call again with %q: %q.",
 			cmp.Or(c.describe(needs, c.taskArguments()), "Nothing."), despite, token)
 	case len(gone) > 0:
 		token = gone[len(gone)-1].Token
