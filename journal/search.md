@@ -47,3 +47,21 @@ The browser and the load shared those cores and one more, on a busy machine.
 
 Both downloads matched what the driver had booked, and an erased task was found by neither text. The first run found [SG3](bugs/SG3-totals-under-a-garbled-provider.md).
 In two earlier runs the script looked at the page only every 500 ms, and its worst search was 1,027 ms, just after the node's start.
+
+## What a reference is
+
+At first only runs that looked like an id were searched, to keep the index small. That [denied receipts that were on record](bugs/TL5-search-denies-a-receipt-on-record.md).
+
+| Option | Against |
+| --- | --- |
+| Widen the pattern to groups and four capitals | The next format is missed, such as `wxyz`. About one Stripe id of 24 characters in 70 has no digit. |
+| Read every task unless the text looks like an id | Every search for a name would. |
+| Index each run of words in a row | A sentence of n words has n²/2. |
+| Index each run's first 12 bytes | Serial numbers differ at the end, so one term would name thousands of tasks. |
+| **Index each word, and the last 12 bytes of each run of words** | A word in a sentence adds about three terms. |
+
+A random test checks that the index has a term for whatever the comparison accepts. A receipt that is too long gets a term that every search looks up, so a limit costs time and never an answer.
+With the index on, `BenchmarkAnEntryOfOneEffect` went from 3.3 to 7.0 µs, in one run each on a busy machine. The timings above are from the old rules, and were not repeated.
+
+A leader of 0.8.0 writes postings by the old rules and keeps fields that it does not know, so a version on the index proves nothing while such a leader may follow.
+An index is therefore read again from level 7, and is not used before. The new terms include the old ones, so an old leader still finds what it did.

@@ -125,8 +125,11 @@ func closureWords(cl *v1.Closure) string {
 	if !cl.Settled {
 		words = fmt.Sprintf("Not settled yet; waiting claims: %d.", cl.Waiting)
 	}
-	if cl.Cancel {
-		words += fmt.Sprintf(" Cancelled: %d, left standing: %d, effects left to go through: %d.", cl.Cancelled, cl.Kept, cl.EffectsLeft)
+	switch {
+	case cl.Cancelling, cl.EffectsLeft > 0:
+		words += fmt.Sprintf(" Its effects are being cancelled, one after another. Cancelled so far: %d.", cl.Cancelled)
+	case cl.Cancel:
+		words += fmt.Sprintf(" Cancelled: %d, left standing: %d.", cl.Cancelled, cl.Kept)
 	}
 	if cl.Watched > 0 {
 		words += fmt.Sprintf(" Voided claims that are still rechecked: %d.", cl.Watched)

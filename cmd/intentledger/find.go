@@ -18,10 +18,10 @@ import (
 
 const indexHelp = `Usage: intentledger index on|off
 
-Keeps an index of a namespace's subjects, keys and references, so that intentledger find and the
+Keeps an index of a namespace's subjects, keys and receipts, so that intentledger find and the
 console need not read every task. The tasks from before are taken in as background work.
 
-It takes 12 bytes on each replica for each word and reference. Off deletes it.
+It takes 12 bytes on each replica for each word, and about 30 in a receipt's sentences. Off deletes it.
 
 Example:
   intentledger index on`
@@ -50,8 +50,9 @@ func runIndex(ctx context.Context, args []string) error {
 
 const findHelp = `Usage: intentledger find TEXT [--csv | --json]
 
-Lists the claims that have all the words of TEXT in their subject, or TEXT in their key or as a
-reference in their receipt, newest first. Each amount is that of one call, such as a refund of 80.
+Lists the claims that have all the words of TEXT in their subject, or TEXT in their key or their
+receipt, newest first. A receipt's spaces and hyphens do not matter.
+Each amount is that of one call, such as a refund of 80.
 It may miss the claims of the last 10 s. It exits with 1 if it finds none.
 It reads every task, unless an operator has run intentledger index on.
 
@@ -75,8 +76,7 @@ func runFind(ctx context.Context, args []string) error {
 		return client.Review.SearchClaims(ctx, &v1.SearchClaimsRequest{Text: text, Cursor: cursor})
 	}, func(page *v1.SearchClaimsResponse) { claims = append(claims, page.Claims...) })
 	if len(claims) == 0 {
-		return cmp.Or(err, fmt.Errorf("no claim has %q in its subject or key, or as a reference; a part of a word is not enough, "+
-			"and a reference needs its hyphens and spaces, and four letters or digits in a row", text))
+		return cmp.Or(err, fmt.Errorf("no claim has %q in its subject or key, or in a receipt that this key may read; a part of a word is not enough", text))
 	}
 	slices.SortFunc(claims, newestFirst)
 	claims = slices.CompactFunc(claims, func(a, b *v1.Claim) bool { return newestFirst(a, b) == 0 })

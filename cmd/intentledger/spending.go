@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,15 +15,16 @@ import (
 	"intentledger/internal/tools/apiclient"
 )
 
-const spendingHelp = `Usage: intentledger spending --from TIME [--to TIME] [--provider NAME] [--entries] [--csv]
+const spendingHelp = `Usage: intentledger spending --from TIME [--to TIME] [--provider NAME] [--entries] [--partial] [--csv]
 
 Adds up the entries of a period, by provider, kind and currency, in minor units. With --entries it lists
 them, in no useful order. The period includes --from, and not --to. A date is in UTC.
 A payment may be for a booking, so do not add two kinds up.
 
 It is quick, and counts erased tasks too, if the namespace's feed has kept the whole period.
-Otherwise it reads every task that is on record. It warns of what the figures may lack, and a CSV
-of totals has that in its last columns, after the period.
+Otherwise it reads every task that is on record, and fails if tasks of the period have been erased.
+It warns of calls that have no entry yet. A CSV of totals has that in its last columns, after the period.
+Pending is the part of what is paid that its provider has yet to confirm.
 
 Examples:
   intentledger spending --from 1h
@@ -35,6 +37,7 @@ func runSpending(ctx context.Context, args []string) error {
 	f.Func("to", "the end: a `TIME`, as for --from (default: none)", pastTime(&r.ToMs))
 	f.StringVar(&r.Provider, "provider", "", "count only the provider with this `NAME`")
 	f.BoolVar(&r.WithEntries, "entries", false, "list each entry")
+	f.BoolVar(&r.AllowPartial, "partial", false, "leave out erased tasks, and do not fail")
 	asCSV := f.Bool("csv", false, "print CSV")
 	if err := f.parse(args); err != nil {
 		return err
@@ -48,6 +51,9 @@ func runSpending(ctx context.Context, args []string) error {
 			r.Cursor = cursor
 			return client.Review.ListSpending(ctx, r)
 		}, func(page *v1.ListSpendingResponse) { lacking.add(page); take(page) })
+		if err != nil && strings.Contains(err.Error(), "PARTIAL:") {
+			return fmt.Errorf("%w; give --partial for the tasks that are left", err)
+		}
 		lacking.warn()
 		return err
 	}
@@ -69,7 +75,7 @@ func (l *leftOut) warn() {
 		fmt.Fprintf(os.Stderr, "Warning: no feed has kept the whole period, so this lacks the entries of erased tasks (at most %d).\n", l.erasedTasks)
 	}
 	if l.unsettledCalls > 0 {
-		fmt.Fprintf(os.Stderr, "Warning: this may lack the money of calls that are IN_DOUBT or FOUND (%d). See intentledger claims.\n", l.unsettledCalls)
+		fmt.Fprintf(os.Stderr, "Warning: this may lack the money of unsettled calls that have no entry yet (%d). See intentledger claims.\n", l.unsettledCalls)
 	}
 }
 
@@ -109,9 +115,9 @@ func printSpending(pages func(take func(*v1.ListSpendingResponse)) error, period
 		columns = append(columns, "from", "to", "read_at", "erased_tasks_left_out", "unsettled_calls")
 		coverage = []any{time.UnixMilli(period.FromMs), either(period.ToMs == 0, "", clock(period.ToMs)), readAt, lacking.erasedTasks, lacking.unsettledCalls}
 	}
-	out := newListing(asCSV, columns...)
+	out := newListing(asCSV, append(columns, "pending")...)
 	for _, t := range totals {
-		out.row(append([]any{t.Provider, t.Currency, t.Paid, t.Held, t.Refunded, t.Entries, t.DuplicatesPrevented, t.Kind}, coverage...)...)
+		out.row(slices.Concat([]any{t.Provider, t.Currency, t.Paid, t.Held, t.Refunded, t.Entries, t.DuplicatesPrevented, t.Kind}, coverage, []any{t.Pending})...)
 	}
 	return out.flush()
 }

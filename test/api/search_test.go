@@ -56,9 +56,13 @@ func TestClaimsAreFoundAndEntriesAddedUpUntilTheirTaskIsErased(t *testing.T) {
 	if claims := finds(a.root, "park") + finds(a.root, "ch_10000"); claims != 0 {
 		t.Errorf("the erased task is found %d times", claims)
 	}
-	a.want(0, "bank,eur,44719,0,0,1,0,payment,", "spending --from 1h --csv")
-	a.want(0, "Z,1,0\n", "spending --from 1h --csv")
-	a.want(0, "erased tasks (at most 1)", "spending --from 1h")
+	if said := a.want(1, "give --partial", "spending --from 1h"); strings.Contains(said, "44719") {
+		t.Errorf("a partial total is shown: %s", said)
+	}
+	a.want(0, "bank,eur,44719,0,0,1,0,payment,", "spending --from 1h --to %s --csv", covered) // It began later.
+	a.want(0, "bank,eur,44719,0,0,1,0,payment,", "spending --from 1h --partial --csv")
+	a.want(0, "Z,1,0,0\n", "spending --from 1h --partial --csv")
+	a.want(0, "erased tasks (at most 1)", "spending --from 1h --partial")
 	a.want(0, "bank,eur,10000,0,0,1,0,payment,", "spending --from %s --csv", covered) // The feed still has its entry.
 	a.want(0, "The index is off.", "index off")
 	a.want(0, "=early", "find neil")
@@ -75,10 +79,10 @@ func TestARetryThatKeepsAnEffectCountsAsOneDuplicatePrevented(t *testing.T) {
 	retry := a.payer.begin("trip", "pay", "a2")
 	for range 2 {
 		a.payer.ok("Ledger/Claim", `{"attempt":%s,"claim_id":"d","provider":"bank","intent":{"kind":"payment"},"amount":500,`+
-			`"terms":{"purpose":"PURPOSE_CHARGE"},"request":%q}`, retry, cardInJSON).has("claim.token", token)
+			`"terms":{"purpose":"PURPOSE_CHARGE","currency":"usd"},"request":%q}`, retry, cardInJSON).has("claim.token", token)
 	}
 	for _, from := range []string{covered, "1h"} {
-		a.want(0, "bank,,500,0,0,1,1,payment,", "spending --from %s --csv", from)
+		a.want(0, "bank,usd,500,0,0,1,1,payment,", "spending --from %s --csv", from)
 	}
 }
 
@@ -108,8 +112,8 @@ func TestSpendingSaysThatACallIsUnsettled(t *testing.T) {
 	a.sell("paid", "Zoë Park", 300)
 	attempt, _ := a.charge("trip")
 	a.payer.ok("Ledger/Release", `{"attempt":%s}`, attempt)
-	a.want(0, "IN_DOUBT or FOUND (1)", "spending --from 1h")
-	a.want(0, "Z,0,1\n", "spending --from 1h --csv")
+	a.want(0, "no entry yet (1)", "spending --from 1h")
+	a.want(0, "Z,0,1,0\n", "spending --from 1h --csv")
 	if said := a.want(0, "", "spending --from 1h --provider hotels"); strings.Contains(said, "Warning") {
 		t.Error(said)
 	}

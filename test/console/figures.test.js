@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bytes, Caller, download, open, rowsOf, search, sees, shoot, taskHash } from "./harness.js";
+import { bytes, Caller, download, money, open, rowsOf, search, sees, shoot, taskHash } from "./harness.js";
 
 const api = new Caller();
 
@@ -54,14 +54,17 @@ test("a room and its payment are not added up, and the file says what it covers"
   await api.call("Review/CloseTask", { task: "erased", retentionMs: 1 });
   await api.until("Review/DescribeTask", { task: "erased" }, ({ closure }) => closure.shrunkAtMs);
   const page = await open(t, "#/spending?provider=kinds&from=2020-01-01T00%3A00");
+  await sees(page, "No total is shown. Tasks of this period have been erased");
+  await shoot(page, "partial");
+  await page.getByRole("link", { name: "Add up the tasks that are left." }).click();
   await sees(page, "lacks the entries of erased tasks");
-  assert.deepEqual(await rowsOf(page, "spending"), ["kinds lodging usd 300 0 0 1 0", "kinds payment usd 220 0 80 2 0"]);
-  assert.match(await download(page, "Download the totals"), /\nkinds,usd,220,0,80,2,0,payment,2020-01-01T00:00:00.000Z,[^,]+Z,[^,]+Z,1,0\n/);
+  assert.deepEqual(await rowsOf(page, "spending"), ["kinds lodging usd 300 0 0 0 1 0", "kinds payment usd 220 0 0 80 2 0"]);
+  assert.match(await download(page, "Download the totals"), /\nkinds,usd,220,0,80,2,0,payment,2020-01-01T00:00:00.000Z,[^,]+Z,[^,]+Z,1,0,0\n/);
 });
 
 test("the count of effects that reruns kept does not pass for all duplicates", async (t) => {
   await (await trip("count")).make("CHARGE", 300);
-  const page = await open(t, "#/spending?provider=count");
+  const page = await open(t, "#/spending?provider=count&partial=1");
   await page.getByRole("columnheader", { name: "Kept by reruns" }).waitFor();
   await sees(page, "Refusals, and other steps");
 });
@@ -74,7 +77,7 @@ test("the totals name a refund that has happened and is not counted yet", async 
   const page = await open(t, taskHash("found"));
   await sees(page.locator(".notice", { hasText: "leave out" }), "refund of 8,000 usd");
   await shoot(page, "uncounted");
-  await sees(await open(t, "#/spending?provider=found"), "may lack the money of 1 call");
+  await sees(await open(t, "#/spending?provider=found&partial=1"), "may lack the money of 1 call");
   await api.settle("found", refund, "OUTCOME_KEPT", "wanted");
   const later = await open(t, taskHash("found"));
   assert.deepEqual(await rowsOf(later, "sums"), ["payment usd none 22,000 0 8,000 0 0 0"]);
@@ -125,8 +128,8 @@ test("a booking that was extended and then cancelled is found as cancelled", asy
   const page = await open(t, "");
   await search(page, "HX-44719");
   await sees(page.locator(".found"), "COMPENSATED");
-  await search(page, "HX44719");
-  await sees(page, "needs its hyphens and spaces");
+  await search(page, "HX-4471");
+  await sees(page, "Only whole words count");
 });
 
 test("accounts that do not answer are not called unset", async (t) => {
@@ -147,4 +150,52 @@ test("a settle names its unit, and its notice stays true once the claim has move
   await page.getByLabel("Note").fill("on the statement");
   await page.getByRole("button", { name: "Settle as EXISTS" }).click();
   await sees(page, new RegExp(`${token} became FOUND on .* UTC`));
+});
+
+test("spending marks pending money, and does not doubt a found sale that it counts", async (t) => {
+  await api.settle("marked", await (await trip("marked")).park("CHARGE", 300), "OUTCOME_EXISTS", "on the statement");
+  const attempt = await api.begin("debit", "pay");
+  const token = await api.claim(attempt, "marked", { intent: { kind: "payment" }, ...money("CHARGE", 450, { currency: "usd" }) });
+  await api.call("Ledger/Commit", { attempt, token, pending: true });
+  const page = await open(t, "#/spending?provider=marked&partial=1");
+  await sees(page, "Of that, pending");
+  assert.deepEqual(await rowsOf(page, "spending"), ["marked payment usd 750 450 0 0 2 0"]);
+  assert.equal(await page.getByText("may lack").count(), 0);
+  await shoot(page, "pending");
+});
+
+test("a closed trip counts what stands, and calls nothing uncancelled while it waits", async (t) => {
+  await api.call("Ledger/SetProvider", { name: "closing" });
+  const attempt = await api.begin("closing", "all");
+  /** @param {string} kind @param {object} claim */
+  async function make(kind, claim) {
+    const token = await api.claim(attempt, "closing", { intent: { kind }, ...claim });
+    await api.call("Ledger/Commit", { attempt, token });
+    return token;
+  }
+  const room = await make("lodging", money("BOOK", 300));
+  await make("lodging", money("ADD", 50, { of: room, key: "breakfast" }));
+  await make("flight", money("BOOK", 200));
+  await make("payment", { ...money("CHARGE", 550), needs: [{ intent: { kind: "lodging" } }, { intent: { kind: "flight" } }] });
+  await api.call("Review/CloseTask", { task: "closing", cancel: true, note: "ill" });
+  const page = await open(t, taskHash("closing"));
+  await sees(page, "Its effects are being cancelled, one after another: 3 still stand.");
+  assert.equal(await page.getByText("could not be cancelled").count(), 0);
+  await shoot(page, "closing");
+  await api.work("closing", "OUTCOME_CANCELLED");
+  await api.work("closing", "OUTCOME_KEPT");
+  await sees(await open(t, taskHash("closing")), "2 effects could not be cancelled, and stand.");
+});
+
+test("a retry that was refused is in the timeline, and is not said to be missing", async (t) => {
+  await api.call("Ledger/SetProvider", { name: "inns" });
+  const first = await api.begin("refused", "hotel");
+  await api.call("Ledger/Commit", { attempt: first, token: await api.claim(first, "inns", { request: bytes("Ritz") }) });
+  const retry = await api.begin("refused", "hotel", { takeover: true });
+  await assert.rejects(api.claim(retry, "inns", { request: bytes("Savoy"), ifDiffers: "IF_DIFFERS_REFUSE" }), /DIFFERS/);
+  await api.call("Ledger/Release", { attempt: retry });
+  const page = await open(t, taskHash("refused"));
+  await sees(page, "no retry has finished it");
+  await sees(page.locator(".timeline"), "was refused a call as DIFFERS, since its step already had lodging");
+  await shoot(page, "refused");
 });

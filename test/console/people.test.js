@@ -158,3 +158,10 @@ test("an operator of * is told which namespace was searched, and takes the searc
   await page.getByLabel("Namespace").selectOption("inns");
   await page.getByRole("link", { name: "stay-1" }).waitFor();
 });
+
+test("an operator of * is told which namespace was added up", async (t) => {
+  const page = await openAs(t, root, "#/spending");
+  await sees(page, "Only the namespace default is added up");
+  await sees(page, "None is on record for the period in the namespace default");
+  await shoot(page, "one-namespace");
+});

@@ -261,7 +261,8 @@ test("a closed task says by whom and why", async (t) => {
   await api.park("trip-4", "hotels");
   await api.call("Review/CloseTask", { task: "trip-4", cancel: true, note: "the traveller is ill" });
   const page = await open(t, taskHash("trip-4"), { viewport: { width: 420, height: 800 } });
-  await sees(page, "by keyless, cancelling its effects (the traveller is ill). Still to settle: 1 waiting claim");
+  await sees(page, "by keyless, cancelling its effects (the traveller is ill).");
+  await sees(page, "Still to settle: 1 waiting claim");
   await shoot(page, "narrow");
 
   await api.call("Review/CloseTask", { task: "trip-5", retentionMs: 1 });

@@ -39,13 +39,13 @@ test("finance downloads the last hour's spending at one provider", async (t) => 
   const page = await open(t, "");
   await page.getByRole("link", { name: "Spending" }).click();
   await sees(page, "Amounts are in minor units");
-  assert.deepEqual(await rowsOf(page, "spending"), ["flights lodging eur 30,000 0 0 1 0", "hotels lodging eur 54,719 0 0 2 0"]);
+  assert.deepEqual(await rowsOf(page, "spending"), ["flights lodging eur 30,000 0 0 0 1 0", "hotels lodging eur 54,719 0 0 0 2 0"]);
   await shoot(page, "spending");
   await page.getByLabel("Provider").fill("hotels");
   await page.keyboard.press("Enter");
   await page.getByText("flights").waitFor({ state: "detached" });
   assert.equal((await download(page, "Download the totals")).replaceAll(/[^,]+Z/g, "TIME"),
-    "\ufeffprovider,currency,paid,held,refunded,entries,kept_by_reruns,kind,from,to,read_at,erased_tasks_left_out,unsettled_calls\nhotels,eur,54719,0,0,2,0,lodging,TIME,TIME,TIME,0,0\n");
+    "\ufeffprovider,currency,paid,held,refunded,entries,kept_by_reruns,kind,from,to,read_at,erased_tasks_left_out,unsettled_calls,pending\nhotels,eur,54719,0,0,2,0,lodging,TIME,TIME,TIME,0,0,0\n");
   const entries = (await download(page, "Download the entries")).trimEnd().split("\n");
   assert.equal(entries.length, 3);
   assert.match(entries[2], /Z,"'=cmd\(""a,b""\)",\w+,hotels,lodging,book,eur,10000,0,0,/);
@@ -66,4 +66,19 @@ test("a webhook's refund is found by its id, and shown with its own amount", asy
   await search(page, "re_17");
   await sees(page, "refund of 80 eur (re_17)");
   assert.match(await download(page, "Download as CSV"), /,COMMITTED,refund,80,eur,re_17\n/i);
+});
+
+test("a receipt is found however its reference is grouped", async (t) => {
+  await api.call("Ledger/SetProvider", { name: "desk" });
+  const typedFor = { "123-456-789": "123-456-789", "AB-12-CD": "ab12cd", "WXYZ": "WXYZ", "4821 7733 09": "4821773309" };
+  for (const receipt of Object.keys(typedFor)) {
+    const attempt = await api.begin(`desk-${receipt.length}`, receipt);
+    await api.call("Ledger/Commit", { attempt, token: await api.claim(attempt, "desk", { intent: { kind: "ticket", subject: "walk-in" } }), receipt: bytes(receipt), finish: true });
+  }
+  const page = await open(t, "");
+  for (const typed of Object.values(typedFor)) {
+    await api.untilFound(typed);
+    await search(page, typed);
+    await sees(page, `1 claim with ${typed} in the subject, key or receipt`);
+  }
 });

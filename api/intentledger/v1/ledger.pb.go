@@ -104,7 +104,7 @@ type LooseEnd int32
 
 const (
 	LooseEnd_LOOSE_END_UNSPECIFIED     LooseEnd = 0
-	LooseEnd_LOOSE_END_STEP_DIED       LooseEnd = 1 // Its step lost its lease after it had acted, and has not been retried.
+	LooseEnd_LOOSE_END_STEP_DIED       LooseEnd = 1 // Its step lost its lease after it had acted, and no retry has finished it.
 	LooseEnd_LOOSE_END_LOST            LooseEnd = 2 // It has gone and has no successor, though nobody asked to do without it.
 	LooseEnd_LOOSE_END_UNFOUNDED       LooseEnd = 3 // Its needs now match other effects than those that it was made for.
 	LooseEnd_LOOSE_END_CANCEL_REFUSED  LooseEnd = 4 // Its provider will not undo it.
@@ -6240,6 +6240,7 @@ type Finding struct {
 	// With a manual CANCELLED: it is a statement's line, and says nothing of a forgotten call that may have taken the effect's place.
 	// With a manual UNKNOWN, in a hold: the line has the effect's cancellation as pending. The effect is then disputed.
 	FromStatement bool `protobuf:"varint,16,opt,name=from_statement,json=fromStatement,proto3" json:"from_statement,omitempty"`
+	NoCheck       bool `protobuf:"varint,30,opt,name=no_check,json=noCheck,proto3" json:"no_check,omitempty"` // With UNKNOWN: the worker has no way to ask this provider, so only a person can settle the claim.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6382,6 +6383,13 @@ func (x *Finding) GetMadeAtMs() int64 {
 func (x *Finding) GetFromStatement() bool {
 	if x != nil {
 		return x.FromStatement
+	}
+	return false
+}
+
+func (x *Finding) GetNoCheck() bool {
+	if x != nil {
+		return x.NoCheck
 	}
 	return false
 }
@@ -7128,7 +7136,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n" +
 	"\x05claim\x18\x03 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\xae\x04\n" +
+	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\"\xc9\x04\n" +
 	"\aFinding\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n" +
@@ -7147,7 +7155,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\aversion\x18\x0e \x01(\x04R\aversion\x12\x1c\n" +
 	"\n" +
 	"made_at_ms\x18\x0f \x01(\x03R\bmadeAtMs\x12%\n" +
-	"\x0efrom_statement\x18\x10 \x01(\bR\rfromStatementB\t\n" +
+	"\x0efrom_statement\x18\x10 \x01(\bR\rfromStatement\x12\x19\n" +
+	"\bno_check\x18\x1e \x01(\bR\anoCheckB\t\n" +
 	"\a_amountB\v\n" +
 	"\t_correctsB\x14\n" +
 	"\x12_covers_amendments\"E\n" +

@@ -1817,6 +1817,7 @@ func (m *Finding) CloneVT() *Finding {
 	r.Version = m.Version
 	r.MadeAtMs = m.MadeAtMs
 	r.FromStatement = m.FromStatement
+	r.NoCheck = m.NoCheck
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4715,6 +4716,9 @@ func (this *Finding) EqualVT(that *Finding) bool {
 		return false
 	}
 	if this.FromStatement != that.FromStatement {
+		return false
+	}
+	if this.NoCheck != that.NoCheck {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -10181,6 +10185,18 @@ func (m *Finding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoCheck {
+		i--
+		if m.NoCheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.FromStatement {
 		i--
 		if m.FromStatement {
@@ -12663,6 +12679,9 @@ func (m *Finding) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MadeAtMs))
 	}
 	if m.FromStatement {
+		n += 3
+	}
+	if m.NoCheck {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -26484,6 +26503,26 @@ func (m *Finding) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FromStatement = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -41270,6 +41309,26 @@ func (m *Finding) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FromStatement = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,6 +38,7 @@ const (
 	EventKind_EVENT_KIND_ACCOUNTED   EventKind = 7 // The attempt kept an effect of an earlier one.
 	EventKind_EVENT_KIND_CLOSED      EventKind = 8
 	EventKind_EVENT_KIND_RELATED     EventKind = 9
+	EventKind_EVENT_KIND_REFUSED     EventKind = 10 // A retry was refused a call over its own step's work, such as claim. Only its first refusal is recorded.
 	EventKind_EVENT_KIND_TURN        EventKind = 70 // A turn was opened, paused or resumed, or one of its calls failed or was rejected. key is its id.
 )
 
@@ -54,6 +55,7 @@ var (
 		7:  "EVENT_KIND_ACCOUNTED",
 		8:  "EVENT_KIND_CLOSED",
 		9:  "EVENT_KIND_RELATED",
+		10: "EVENT_KIND_REFUSED",
 		70: "EVENT_KIND_TURN",
 	}
 	EventKind_value = map[string]int32{
@@ -67,6 +69,7 @@ var (
 		"EVENT_KIND_ACCOUNTED":   7,
 		"EVENT_KIND_CLOSED":      8,
 		"EVENT_KIND_RELATED":     9,
+		"EVENT_KIND_REFUSED":     10,
 		"EVENT_KIND_TURN":        70,
 	}
 )
@@ -1719,6 +1722,7 @@ type Closure struct {
 	Waiting     uint64 `protobuf:"varint,7,opt,name=waiting,proto3" json:"waiting,omitempty"`                               // Claims that are unresolved or pending, or have a loose end.
 	Watched     uint64 `protobuf:"varint,8,opt,name=watched,proto3" json:"watched,omitempty"`                               // Claims voided by ABSENT that are still rechecked. They put retention off.
 	EffectsLeft uint64 `protobuf:"varint,9,opt,name=effects_left,json=effectsLeft,proto3" json:"effects_left,omitempty"`    // Entries of ListEffects that the cancellation has yet to get past.
+	Cancelling  bool   `protobuf:"varint,16,opt,name=cancelling,proto3" json:"cancelling,omitempty"`                        // The cancellation has not ended. Until it has, an effect in kept may only be waiting for its turn.
 	Cancelled   uint64 `protobuf:"varint,10,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                          // Claims compensated since the close.
 	Kept        uint64 `protobuf:"varint,11,opt,name=kept,proto3" json:"kept,omitempty"`                                    // Effects that the cancellation got past: their provider will not undo them, or what they need stands.
 	ShrinksAtMs int64  `protobuf:"varint,12,opt,name=shrinks_at_ms,json=shrinksAtMs,proto3" json:"shrinks_at_ms,omitempty"` // 0 unless the retention period is running.
@@ -1822,6 +1826,13 @@ func (x *Closure) GetEffectsLeft() uint64 {
 		return x.EffectsLeft
 	}
 	return 0
+}
+
+func (x *Closure) GetCancelling() bool {
+	if x != nil {
+		return x.Cancelling
+	}
+	return false
 }
 
 func (x *Closure) GetCancelled() uint64 {
@@ -2428,7 +2439,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x11shorten_retention\x18\x05 \x01(\bR\x10shortenRetention\x12)\n" +
 	"\x10release_accounts\x18n \x01(\bR\x0freleaseAccounts\"G\n" +
 	"\x11CloseTaskResponse\x122\n" +
-	"\aclosure\x18\x01 \x01(\v2\x18.intentledger.v1.ClosureR\aclosure\"\xb3\x03\n" +
+	"\aclosure\x18\x01 \x01(\v2\x18.intentledger.v1.ClosureR\aclosure\"\xd3\x03\n" +
 	"\aClosure\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\x12 \n" +
 	"\fclosed_at_ms\x18\x02 \x01(\x03R\n" +
@@ -2439,7 +2450,10 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\asettled\x18\x06 \x01(\bR\asettled\x12\x18\n" +
 	"\awaiting\x18\a \x01(\x04R\awaiting\x12\x18\n" +
 	"\awatched\x18\b \x01(\x04R\awatched\x12!\n" +
-	"\feffects_left\x18\t \x01(\x04R\veffectsLeft\x12\x1c\n" +
+	"\feffects_left\x18\t \x01(\x04R\veffectsLeft\x12\x1e\n" +
+	"\n" +
+	"cancelling\x18\x10 \x01(\bR\n" +
+	"cancelling\x12\x1c\n" +
 	"\tcancelled\x18\n" +
 	" \x01(\x04R\tcancelled\x12\x12\n" +
 	"\x04kept\x18\v \x01(\x04R\x04kept\x12\"\n" +
@@ -2496,7 +2510,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x04note\x18\x02 \x01(\tR\x04note\x12\x1d\n" +
 	"\n" +
 	"keeps_rank\x18U \x01(\bR\tkeepsRank\"\x16\n" +
-	"\x14FenceAttemptResponse*\x8b\x02\n" +
+	"\x14FenceAttemptResponse*\xa3\x02\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eEVENT_KIND_SET\x10\x01\x12\x14\n" +
@@ -2507,7 +2521,9 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x10EVENT_KIND_MOVED\x10\x06\x12\x18\n" +
 	"\x14EVENT_KIND_ACCOUNTED\x10\a\x12\x15\n" +
 	"\x11EVENT_KIND_CLOSED\x10\b\x12\x16\n" +
-	"\x12EVENT_KIND_RELATED\x10\t\x12\x13\n" +
+	"\x12EVENT_KIND_RELATED\x10\t\x12\x16\n" +
+	"\x12EVENT_KIND_REFUSED\x10\n" +
+	"\x12\x13\n" +
 	"\x0fEVENT_KIND_TURN\x10F*\xa7\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +

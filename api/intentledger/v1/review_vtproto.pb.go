@@ -491,6 +491,7 @@ func (m *Closure) CloneVT() *Closure {
 	r.Waiting = m.Waiting
 	r.Watched = m.Watched
 	r.EffectsLeft = m.EffectsLeft
+	r.Cancelling = m.Cancelling
 	r.Cancelled = m.Cancelled
 	r.Kept = m.Kept
 	r.ShrinksAtMs = m.ShrinksAtMs
@@ -1360,6 +1361,9 @@ func (this *Closure) EqualVT(that *Closure) bool {
 		return false
 	}
 	if this.ForPerson != that.ForPerson {
+		return false
+	}
+	if this.Cancelling != that.Cancelling {
 		return false
 	}
 	if this.Unfound != that.Unfound {
@@ -2929,6 +2933,18 @@ func (m *Closure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
+	if m.Cancelling {
+		i--
+		if m.Cancelling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ForPerson != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForPerson))
 		i--
@@ -4049,6 +4065,9 @@ func (m *Closure) SizeVT() (n int) {
 	}
 	if m.ForPerson != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForPerson))
+	}
+	if m.Cancelling {
+		n += 3
 	}
 	if m.Unfound != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unfound))
@@ -7887,6 +7906,26 @@ func (m *Closure) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancelling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Cancelling = bool(v != 0)
 		case 215:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unfound", wireType)
@@ -12924,6 +12963,26 @@ func (m *Closure) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancelling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Cancelling = bool(v != 0)
 		case 215:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unfound", wireType)

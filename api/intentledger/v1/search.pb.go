@@ -108,7 +108,8 @@ func (*SetIndexResponse) Descriptor() ([]byte, []int) {
 
 type SearchClaimsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whole words of an intent's subject, or a reference in a receipt, such as a confirmation number. Case and accents do not matter.
+	// Whole words of an intent's subject, or of a key or a receipt, such as a confirmation number. Case and accents
+	// do not matter, and nor do a receipt's spaces and hyphens.
 	Text          string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -223,12 +224,14 @@ func (x *SearchClaimsResponse) GetUnreached() []uint32 {
 }
 
 type ListSpendingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Provider      string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`            // Empty: all.
-	FromMs        int64                  `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // Unix time. The period includes this,
-	ToMs          int64                  `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`       // and not this. 0: it has no end.
-	WithEntries   bool                   `protobuf:"varint,4,opt,name=with_entries,json=withEntries,proto3" json:"with_entries,omitempty"`
-	Cursor        string                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Provider    string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`            // Empty: all.
+	FromMs      int64                  `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // Unix time. The period includes this,
+	ToMs        int64                  `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`       // and not this. 0: it has no end.
+	WithEntries bool                   `protobuf:"varint,4,opt,name=with_entries,json=withEntries,proto3" json:"with_entries,omitempty"`
+	Cursor      string                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Without this, a page that meets an erased task which may have had entries in the period is FAILED_PRECONDITION.
+	AllowPartial  bool `protobuf:"varint,6,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +301,13 @@ func (x *ListSpendingRequest) GetCursor() string {
 	return ""
 }
 
+func (x *ListSpendingRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
 // The pages together count once each entry of the period that was acknowledged before the first.
 type ListSpendingResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -305,9 +315,10 @@ type ListSpendingResponse struct {
 	Entries    []*FeedEvent           `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"` // With with_entries.
 	NextCursor string                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	Unreached  []uint32               `protobuf:"varint,4,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
-	// Erased tasks that may have had entries in the period, which are not counted. There are none if the feed has kept the period.
+	// With allow_partial: the erased tasks that may have had entries in the period. There are none if the feed has kept the period.
 	ErasedTasks uint64 `protobuf:"varint,190,opt,name=erased_tasks,json=erasedTasks,proto3" json:"erased_tasks,omitempty"`
-	// On the last page: the provider's claims that are IN_DOUBT or FOUND now. Each may have moved money that has no entry yet.
+	// On the last page: the provider's calls from before the period's end that may have moved money, and have no entry yet. They are
+	// IN_DOUBT, or FOUND follow-ups, or of unknown amount. Waiting or pending claims beyond the first 5,000 all count.
 	UnsettledCalls uint64 `protobuf:"varint,191,opt,name=unsettled_calls,json=unsettledCalls,proto3" json:"unsettled_calls,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -394,6 +405,8 @@ type Spending struct {
 	Held     int64                  `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	Refunded int64                  `protobuf:"varint,5,opt,name=refunded,proto3" json:"refunded,omitempty"`
 	Entries  uint64                 `protobuf:"varint,6,opt,name=entries,proto3" json:"entries,omitempty"`
+	// On the last page: the part of paid whose calls are still pending, and may fail. A call that was under way at either end of the period counts.
+	Pending int64 `protobuf:"varint,9,opt,name=pending,proto3" json:"pending,omitempty"`
 	// How often a step that ran again, as a retry or after a pause, kept an earlier attempt's effect. That is not every duplicate
 	// that was prevented: it leaves out refusals, other steps that were handed the effect, and redeliveries of a finished step.
 	DuplicatesPrevented uint64 `protobuf:"varint,7,opt,name=duplicates_prevented,json=duplicatesPrevented,proto3" json:"duplicates_prevented,omitempty"`
@@ -480,6 +493,13 @@ func (x *Spending) GetEntries() uint64 {
 	return 0
 }
 
+func (x *Spending) GetPending() int64 {
+	if x != nil {
+		return x.Pending
+	}
+	return 0
+}
+
 func (x *Spending) GetDuplicatesPrevented() uint64 {
 	if x != nil {
 		return x.DuplicatesPrevented
@@ -502,13 +522,14 @@ const file_intentledger_v1_search_proto_rawDesc = "" +
 	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x1c\n" +
-	"\tunreached\x18\x03 \x03(\rR\tunreached\"\x9a\x01\n" +
+	"\tunreached\x18\x03 \x03(\rR\tunreached\"\xbf\x01\n" +
 	"\x13ListSpendingRequest\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n" +
 	"\fwith_entries\x18\x04 \x01(\bR\vwithEntries\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\x8c\x02\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12#\n" +
+	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\"\x8c\x02\n" +
 	"\x14ListSpendingResponse\x121\n" +
 	"\x06totals\x18\x01 \x03(\v2\x19.intentledger.v1.SpendingR\x06totals\x124\n" +
 	"\aentries\x18\x02 \x03(\v2\x1a.intentledger.v1.FeedEventR\aentries\x12\x1f\n" +
@@ -516,7 +537,7 @@ const file_intentledger_v1_search_proto_rawDesc = "" +
 	"nextCursor\x12\x1c\n" +
 	"\tunreached\x18\x04 \x03(\rR\tunreached\x12\"\n" +
 	"\ferased_tasks\x18\xbe\x01 \x01(\x04R\verasedTasks\x12(\n" +
-	"\x0funsettled_calls\x18\xbf\x01 \x01(\x04R\x0eunsettledCalls\"\xe7\x01\n" +
+	"\x0funsettled_calls\x18\xbf\x01 \x01(\x04R\x0eunsettledCalls\"\x81\x02\n" +
 	"\bSpending\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x12\n" +
 	"\x04kind\x18\b \x01(\tR\x04kind\x12\x1a\n" +
@@ -524,7 +545,8 @@ const file_intentledger_v1_search_proto_rawDesc = "" +
 	"\x04paid\x18\x03 \x01(\x03R\x04paid\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\x03R\x04held\x12\x1a\n" +
 	"\brefunded\x18\x05 \x01(\x03R\brefunded\x12\x18\n" +
-	"\aentries\x18\x06 \x01(\x04R\aentries\x121\n" +
+	"\aentries\x18\x06 \x01(\x04R\aentries\x12\x18\n" +
+	"\apending\x18\t \x01(\x03R\apending\x121\n" +
 	"\x14duplicates_prevented\x18\a \x01(\x04R\x13duplicatesPreventedB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3"
 
 var (

@@ -83,7 +83,7 @@ type Closure = {
   note?: string;
   settled?: boolean;
   waiting?: string;
-  effectsLeft?: string;
+  cancelling?: boolean;
   kept?: string;
   shrunkAtMs?: string;
 };
@@ -116,7 +116,7 @@ type SlotHolder = { task: string; from?: string; to?: string };
 type AccountRule = { provider?: string; kind?: string; account?: string; exclusive?: boolean };
 
 type Moved = { provider: string; currency?: string; paid?: string; held?: string; refunded?: string };
-type Spending = Moved & { kind?: string; entries?: string; duplicatesPrevented?: string };
+type Spending = Moved & { kind?: string; pending?: string; entries?: string; duplicatesPrevented?: string };
 type SpentEntry = Moved & { atMs: string; task: string; token: string; part?: string; intentKind: string; purpose?: string; actor?: string };
 
 type Responses = {

@@ -65,7 +65,7 @@ func takeSetting(head, asked *wire.FeedHead, latestMs int64) {
 // takeStep keeps what new batches have changed since the step read the index.
 func takeStep(head *wire.FeedHead, step *wire.FeedChange) {
 	state, asked := head.Index, step.Head.Index
-	state.Steps++
+	state.Steps, state.Rules = state.Steps+1, asked.Rules
 	state.Unread, state.Purged, state.Purging, state.PurgeAt = asked.Unread, asked.Purged, asked.Purging, asked.PurgeAt
 	state.UnsortedBytes += uint64(len(step.Batch)) - min(step.SortedBytes, state.UnsortedBytes)
 	if len(step.Batch) > 0 {
@@ -81,8 +81,10 @@ func (f *Feed) StepsAreSaved() bool {
 // RunIsSaved reports whether the store shows that the feed is on. Until then, an entry that is not committed may have changes and no batch.
 func (f *Feed) RunIsSaved() bool { return f.saved.GetRun() == f.head.Run }
 
-// HasAllTasks reports whether the store's index covers every stored task.
-func (f *Feed) HasAllTasks() bool { return f.RunIsSaved() && f.saved.Index.GetUnread() == nil }
+// HasAllTasks reports whether the store's index covers every stored task, by a version of the rules.
+func (f *Feed) HasAllTasks(rules uint32) bool {
+	return f.RunIsSaved() && f.saved.Index.GetUnread() == nil && f.saved.Index.GetRules() == rules
+}
 
 // Stored describes the batches that are kept and that the store has. Another goroutine may read it.
 func (f *Feed) Stored() *wire.FeedHead {

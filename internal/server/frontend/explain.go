@@ -21,6 +21,9 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 	if doubt {
 		chore, byHand = "check", "stop the caller, look the token up at "+p+" and settle it as EXISTS or BARRED"
 	}
+	if doubt && (c.TokenUnread || w.NoCheck) { // The provider may never have been sent the token.
+		byHand = "stop the caller, find out from " + p + " whether it acted on the request, and settle it as EXISTS or BARRED"
+	}
 	switch last := w.Claim.LastOutcome; {
 	case c.State == v1.ClaimState_CLAIM_STATE_CLAIMED && p == "":
 		return v1.Wait_WAIT_CALL_HANGS,
@@ -61,6 +64,10 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 		return v1.Wait_WAIT_HELD,
 			"The ledger is held after a restore, so no cancellation goes out.",
 			"Reconcile with the providers and run intentledger release-hold, or " + byHand + "."
+	case doubt && w.NoCheck:
+		return v1.Wait_WAIT_PROVIDER_UNSURE,
+			"Nobody knows whether " + p + " acted, and its worker has no check. Only a person can settle this.",
+			"To free it, " + byHand + "."
 	case c.TokenUnread && (last == v1.Outcome_OUTCOME_ABSENT || last == v1.Outcome_OUTCOME_BARRED):
 		return v1.Wait_WAIT_SEARCH_ONLY,
 			"Its tool timed out or died without reading its token, so a search at " + p + " may miss a call that was made.",

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/wire"
 )
@@ -27,36 +25,6 @@ func (v reviewService) SetIndex(ctx context.Context, r *v1.SetIndexRequest) (*v1
 func (v reviewService) SearchClaims(ctx context.Context, r *v1.SearchClaimsRequest) (*v1.SearchClaimsResponse, error) {
 	page, err := v.survey(ctx, &wire.SurveyQuery{Text: r.Text}, r.Cursor)
 	return &v1.SearchClaimsResponse{Claims: page.GetClaims(), NextCursor: cursorText(page.GetCursor()), Unreached: page.GetUnreached()}, err
-}
-
-func (v reviewService) ListSpending(ctx context.Context, r *v1.ListSpendingRequest) (*v1.ListSpendingResponse, error) {
-	cursor := r.Cursor
-	r.Cursor = ""
-	page, err := v.survey(ctx, &wire.SurveyQuery{Spending: r}, cursor)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := v.s.showEvents(page.Entries)
-	response := &v1.ListSpendingResponse{Totals: page.Totals, Entries: entries, NextCursor: cursorText(page.Cursor), Unreached: page.Unreached, ErasedTasks: page.ErasedTasks}
-	if err == nil && page.Cursor == nil {
-		response.UnsettledCalls, err = v.countUnsettled(ctx, r.Provider)
-	}
-	return response, err
-}
-
-// countUnsettled takes an empty name for all providers.
-func (v reviewService) countUnsettled(ctx context.Context, provider string) (calls uint64, err error) {
-	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Backlogs{Backlogs: &wire.BacklogQuery{}}})
-	if silent := reply.GetBacklogs().GetUnreached(); len(silent) > 0 {
-		return 0, connect.Errorf(connect.CodeUnavailable, "%d partitions did not say which of their calls are unsettled", len(silent))
-	}
-	for _, b := range reply.GetBacklogs().GetBacklogs() {
-		unsettled := b.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT || b.State == v1.ClaimState_CLAIM_STATE_FOUND
-		if unsettled && (provider == "" || b.Provider == provider) {
-			calls += b.Claims
-		}
-	}
-	return calls, err
 }
 
 func (v reviewService) survey(ctx context.Context, query *wire.SurveyQuery, cursor string) (*wire.SurveyPage, error) {

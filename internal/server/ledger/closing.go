@@ -184,6 +184,15 @@ func (t *taskState) Stalled() bool {
 	return !waits && (newestFound != nil || t.closure.cursor > 0)
 }
 
+// isUnwinding reports whether the close may yet cancel an effect, as it does a charge once its bookings have gone.
+func (t *taskState) isUnwinding() bool {
+	if !t.closure.cancel || t.tomb != nil {
+		return false
+	}
+	newestFound, waits := t.cancellationWaits()
+	return waits || newestFound != nil || t.closure.cursor > 0 || t.fencing() || t.graph != nil && len(t.graph.losses) > 0
+}
+
 // Describe says where the task stands. It takes the units of spans that the namespace has stated.
 func (t *Task) Describe(units ...*v1.KindUnit) *v1.DescribeTaskResponse {
 	t.enter()
@@ -201,6 +210,7 @@ func (t *Task) Describe(units ...*v1.KindUnit) *v1.DescribeTaskResponse {
 	}
 	r.Closure.Waiting, r.Closure.Watched = uint64(t.countActive(anyActive&^anyWatched)), uint64(t.countActive(anyWatched))
 	r.Closure.ForPerson = uint64(t.countActive(anyForPerson))
+	r.Closure.Cancelling = t.isUnwinding()
 	r.Closure.Settled = cl.cursor == 0 && r.Closure.Waiting == 0 && !t.fencing()
 	if t.tomb != nil {
 		r.Closure.ShrunkAtMs = t.tomb.shrunkAtMs

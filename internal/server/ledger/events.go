@@ -113,6 +113,8 @@ func (t *hindsight) event(at offset) *v1.Event {
 		if f.cause == causeFenced {
 			e.Text, e.Payload = e.Text+string(f.payload), nil
 		}
+	case factNoted:
+		return t.showRefusal(&f, e)
 	case factTurn:
 		return t.showTurnFact(&f, e)
 	case factRelated:
@@ -136,6 +138,23 @@ func (t *hindsight) event(at offset) *v1.Event {
 		e.Kind, e.Text = v1.EventKind_EVENT_KIND_CLOSED, fmt.Sprintf("closed by %s, %s%s", f.actor, closingWords(f.cancel), noteWords(f.note))
 	default:
 		return nil
+	}
+	return e
+}
+
+// showRefusal is nil for any other note.
+func (t *hindsight) showRefusal(f *fact, e *v1.Event) *v1.Event {
+	var note wire.Note
+	decodeNote(f, &note)
+	call := note.GetCall()
+	if call.GetKind() != wire.CallNote_KIND_REFUSED || call.Refused == 0 {
+		return nil
+	}
+	e.Kind, e.Payload = v1.EventKind_EVENT_KIND_REFUSED, nil
+	e.Text = "was refused a call as " + strings.TrimPrefix(call.Refused.String(), "REASON_")
+	if call.Base != 0 {
+		c := t.claimAt(offset(call.Base))
+		e.Text += fmt.Sprintf(", since its step already had %s at %s (%s)", c.what(), c.provider, c.tokenText())
 	}
 	return e
 }

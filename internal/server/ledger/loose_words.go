@@ -75,8 +75,8 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 	switch end {
 	case v1.LooseEnd_LOOSE_END_STEP_DIED:
 		step := cmp.Or(c.StoppedStep, c.Step)
-		why = "The step " + step + " died or gave up after it had acted, and has not been retried."
-		remedy = "Retry the step " + step + ", or reopen it if it is undone. "
+		why = "The step " + step + " died or gave up after it had acted, and no retry has finished it."
+		remedy = "Retry the step " + step + ", or reopen it if it is undone. If its retries were refused, the task's history says why. "
 		if !stands {
 			return why + " This effect has been cancelled.", remedy + "If nothing more is to be done, settle this as KEPT, or close the task."
 		}
@@ -126,7 +126,8 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 	case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 		if stands {
 			return "Its tool returned without reading its token, so the call may not have been made. Or a report from " + p +
-					" gave another amount or id than was on record, or told of a lost dispute. Or it was imported with the token of another task's claim.",
+					" gave another amount or id than was on record, or told of a lost dispute. Or it cost more than a person approved, or took an amount although it has needs and no purpose. " +
+					"Or it was imported with the token of another task's claim.",
 				"Look it up at " + p + ". If it stands, correct its amount if need be, put right what needs it, and settle it as KEPT. " +
 					"Otherwise settle it as CANCELLED."
 		}

@@ -190,3 +190,8 @@ func (t *Task) PutOff(served *wire.SeenTime, units ...*v1.KindUnit) (listedMs, l
 	}
 	return listedMs, max(listedMs-sinceMs-clock.PassedMs(served, sinceMs), 0)
 }
+
+// Lifetime is for a tombstone. It returns the Unix times of the task's first and last facts, and of its erasure.
+func (t *Task) Lifetime() (firstMs, lastMs, erasedMs int64) {
+	return t.bornMs, t.bornMs + t.closure.changedMs, t.tomb.shrunkAtMs
+}

@@ -55,7 +55,7 @@ func (l *leadership) tendIndexes(now time.Duration) {
 	}
 	f := all[w.turn%len(all)]
 	id, tuning := indexRun{f.Name(), f.Run()}, l.tasks.Env.Tuning
-	step := search.NextStep(f, tuning, now >= w.purgeAt[id])
+	step := search.NextStep(f, l.tasks.Env, now >= w.purgeAt[id])
 	if step == nil {
 		return
 	}
@@ -110,7 +110,10 @@ func (l *leadership) survey(q *call.Request) {
 		l.search(search.Search{Query: search.NewQuery(query.Text), Namespace: namespace}, q.Command.Scope, page, answer)
 		return
 	case l.mayWalk():
-		l.walkStore(at.Index, func(store *storage.GroupState) { search.AddUpTasks(store, tuning, namespace, query.Spending, page) }, answer)
+		doubtfulMs := l.host.SeenTime().GetSteps().GetBackFromMs()
+		l.walkStore(at.Index, func(store *storage.GroupState) {
+			search.AddUpTasks(store, tuning, namespace, query.Spending, doubtfulMs, page)
+		}, answer)
 		return
 	}
 	answer()
@@ -134,7 +137,7 @@ func (l *leadership) beginSurvey(f *feed.Feed, query *wire.SurveyQuery) *wire.Fe
 // search lets one with an index go ahead of background work, since a person waits for it.
 func (l *leadership) search(s search.Search, scope *v1.Scope, page *wire.SurveyPage, answer func()) {
 	index := l.feeds.Index(s.Namespace)
-	s.Indexed, s.Sees = index != nil && index.HasAllTasks(), func(provider string) bool { return rights.Sees(scope, provider) }
+	s.Indexed, s.Sees = index != nil && index.HasAllTasks(search.Rules), func(provider string) bool { return rights.Sees(scope, provider) }
 	if l.nameSearches == mostNameSearches || !s.Indexed && !l.mayWalk() {
 		answer()
 		return

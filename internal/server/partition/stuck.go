@@ -48,6 +48,7 @@ type stuckClaim struct {
 	sinceMs         int64
 	learntAt        time.Duration // The late-call bound runs from here.
 	last            v1.Outcome
+	noCheck         bool // As in its last finding.
 	miss            miss
 	state           v1.ClaimState
 	onlyPending     bool
@@ -180,7 +181,7 @@ func (s *stuck) add(now time.Duration, t *ledger.Task, view ledger.ClaimView, on
 
 func (l *leadership) noteFinding(t *ledger.Task, f *v1.Finding) {
 	if c := l.stuck.claims[claimKey{t.Key(), f.Token}]; c != nil && !f.Manual && f.ChoreId != "" {
-		c.last = f.Outcome
+		c.last, c.noCheck = f.Outcome, f.NoCheck
 		l.stuck.misses.set(c, l.missOf(c))
 	}
 }
@@ -217,6 +218,7 @@ func (l *leadership) showStuck(now time.Duration, c *stuckClaim) *wire.Waiter {
 		Closed: task.Closed(),
 		Held:   l.tasks.Env.Held,
 	}
+	w.NoCheck = c.noCheck
 	w.NoCancel = l.Cancels(c.fullProvider()) == wire.Cancels_CANCELS_NO
 	w.Restored = l.tasks.Env.Restored(w.Claim.Claim.Task, w.Claim.Claim.Fence)
 	if s := l.Settings(c.fullProvider()); s != nil && s.LateCallBoundMs != nil {

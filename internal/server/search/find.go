@@ -32,7 +32,7 @@ func (s Search) Run(store ledger.KeyedStore, tuning *ledger.Tuning, page *wire.S
 		found := map[uint64]bool{}
 		return task.Mentions(from, size, func(claim uint64, m ledger.Mention) {
 			byWords := s.isInSubject(m.Subject) || s.isInKey(m.Key)
-			if found[claim] || !byWords && !s.isInReceipt(m.Receipt) {
+			if found[claim] || !byWords && !hasReference(m.Receipt, s.reference) {
 				return
 			}
 			if shown := task.Mentioned(claim); byWords || s.Sees(shown.Provider) {
@@ -76,11 +76,8 @@ func (s Search) lookUp(store ledger.Store, from []byte) (tasks []ledger.Key, nex
 }
 
 func (q Query) candidatesByReceipt(store ledger.Store, name string) (tasks []uint64, narrowed bool) {
-	if len(q.numbered) > 0 {
-		return candidates(store, name, termsOf(q.numbered))
-	}
-	for _, reference := range q.lettered {
-		having, ok := tasksWith(store, name, termOf(reference))
+	for _, term := range referenceTerms(q.reference) {
+		having, ok := tasksWith(store, name, term)
 		if !ok {
 			return nil, false
 		}
@@ -92,7 +89,7 @@ func (q Query) candidatesByReceipt(store ledger.Store, name string) (tasks []uin
 // mostTerms are looked up. The rest of a long query is only compared.
 const mostTerms = 6
 
-func termsOf[Text string | []byte](texts []Text) (terms []uint32) {
+func termsOf(texts []string) (terms []uint32) {
 	for _, text := range texts[:min(len(texts), mostTerms)] {
 		terms = append(terms, termOf(text))
 	}

@@ -52,17 +52,8 @@ func runKey(name string, bucket uint16, run uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(feed.RecordPrefix(name), bucket), run)
 }
 
-// termOf ignores the case of ASCII letters, and is never erasedTerm.
-func termOf[Text string | []byte](text Text) uint32 {
-	var room [64]byte
-	folded := append(room[:0], text...)
-	for i, b := range folded {
-		if b-'A' < 26 {
-			folded[i] = b | 0x20
-		}
-	}
-	return cmp.Or(uint32(xxhash.Sum64(folded)), 1)
-}
+// termOf takes folded text, and is never erasedTerm.
+func termOf(text string) uint32 { return cmp.Or(uint32(xxhash.Sum64String(text)), 1) }
 
 // An Indexer adds what a leader records to the indexes that are on. It implements ledger.Indexer.
 type Indexer struct{ Feeds *feed.Feeds }
@@ -92,8 +83,8 @@ func appendPostings(batch []byte, task ledger.Key, m ledger.Mention) []byte {
 	for word := range words(m.Key) {
 		batch = posting{termOf(word), hash}.appendTo(batch)
 	}
-	for reference := range references(m.Receipt) {
-		batch = posting{termOf(reference), hash}.appendTo(batch)
+	for _, term := range receiptTerms(m.Receipt) {
+		batch = posting{term, hash}.appendTo(batch)
 	}
 	return batch
 }

@@ -87,9 +87,9 @@ func (l *leader) setIndex(keepMs uint64) {
 }
 
 func (l *leader) tend(tuning *ledger.Tuning) {
-	f := l.feeds.Index(namespace)
-	for l.save(); NextStep(f, tuning, true) != nil; l.save() {
-		l.feeds.Judge(nil, NextStep(f, tuning, true)(l, nil, f.Stored()), 0)
+	f, env := l.feeds.Index(namespace), &ledger.Env{Tuning: tuning, Level: wire.StatedLevel}
+	for l.save(); NextStep(f, env, true) != nil; l.save() {
+		l.feeds.Judge(nil, NextStep(f, env, true)(l, nil, f.Stored()), 0)
 	}
 }
 
@@ -183,19 +183,6 @@ func TestAnIndexForgetsErasedTasksAndAllWhenItIsOff(t *testing.T) {
 	}
 }
 
-func TestReferences(t *testing.T) {
-	for receipt, want := range map[string]string{
-		`{"id": "ch_3Nk9", "pnr": "QXJZLM", "nights": 2}`: "[3Nk9 QXJZLM]",
-		"482000":           "[482000]",
-		"A1B2 \x00 C3D4":   "[A1B2]",
-		"Confirmed in EUR": "[]",
-	} {
-		if got := fmt.Sprintf("%s", slices.Collect(references([]byte(receipt)))); got != want {
-			t.Errorf("%q has %s", receipt, got)
-		}
-	}
-}
-
 func TestAReferenceIsFoundAsAPersonWouldQuoteIt(t *testing.T) {
 	for text, receipt := range map[string]string{
 		"order_44711":  `{"id": "order_44711"}`,
@@ -251,6 +238,7 @@ func BenchmarkAnEntryOfOneEffect(b *testing.B) {
 	l.setIndex(1)
 	l.tend(nil)
 	task, mention := trip(1), ledger.Mention{Subject: "ann o'neil", Receipt: []byte(`{"id": "ch_3Nk9", "pnr": "QXJZLM"}`)}
+	env := &ledger.Env{Level: wire.StatedLevel}
 	b.ReportAllocs()
 	for items := [][]byte(nil); b.Loop(); {
 		Indexer{&l.feeds}.Mentioned(task, mention)
@@ -258,7 +246,7 @@ func BenchmarkAnEntryOfOneEffect(b *testing.B) {
 		for i := range followers {
 			_ = followers[i].Fold(items)
 		}
-		NextStep(l.feeds.Index(namespace), nil, true)
+		NextStep(l.feeds.Index(namespace), env, true)
 	}
 }
 

@@ -11,15 +11,23 @@ import (
 const batchBytesPerPage, batchBytesWithEntries = 2 << 20, 128 << 10
 
 // AddUpTasks fills a page from the stored tasks, which must show the log up to its place's index.
-func AddUpTasks(store ledger.KeyedStore, tuning *ledger.Tuning, namespace string, r *v1.ListSpendingRequest, page *wire.SurveyPage) {
-	replayed := &wire.FeedPage{Place: page.Place}
-	feed.Replay(store, tuning, namespace, replayed)
-	addUp(replayed.Batch, r, page)
-	for e := range wire.FeedEvents(replayed.Batch) {
-		if e.Kind == v1.FeedKind_FEED_KIND_ERASED && e.AtMs >= r.FromMs {
+// Times up to doubtfulMs may be out of order, since a clock was set back from there.
+func AddUpTasks(store ledger.KeyedStore, tuning *ledger.Tuning, namespace string, r *v1.ListSpendingRequest, doubtfulMs int64, page *wire.SurveyPage) {
+	var batch []byte
+	tasks, next := ledger.TasksFrom(store, namespace, page.Place.Replay.Key)
+	page.Place.Replay = feed.Walk(store, tuning, page.Place.Replay, tasks, next, func(task *ledger.Task, from uint64, size int) (end uint64) {
+		if !task.Shrunk() {
+			batch, end = task.ReplayFeed(batch, from, size)
+			return end
+		}
+		first, last, erased := task.Lifetime()
+		livedThen := last >= r.FromMs && (r.ToMs == 0 || first < r.ToMs)
+		if livedThen || r.FromMs <= doubtfulMs && erased >= r.FromMs {
 			page.ErasedTasks++
 		}
-	}
+		return 0
+	})
+	addUp(batch, r, page)
 	page.Place.Done = page.Place.Replay == nil
 }
 

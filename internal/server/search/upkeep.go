@@ -23,17 +23,19 @@ const (
 type Step func(store ledger.KeyedStore, tuning *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange
 
 // NextStep is nil if an index needs none. mayPurge lets erasures gather, since a purge reads all the runs.
-func NextStep(f *feed.Feed, tuning *ledger.Tuning, mayPurge bool) Step {
+func NextStep(f *feed.Feed, env *ledger.Env, mayPurge bool) Step {
 	state, dropped, last := f.Progress()
 	batches := uint64(batchesPerRun)
-	if tuning != nil {
-		batches = cmp.Or(tuning.IndexBatches, batches)
+	if env.Tuning != nil {
+		batches = cmp.Or(env.Tuning.IndexBatches, batches)
 	}
 	sortIsDue := state.GetUnsortedBytes() >= runBytes || last >= dropped+batches
 	owesPurge := mayPurge && state.GetErasedIn() > state.GetPurged() && state.GetUnread() == nil
 	switch {
 	case state == nil || !f.RunIsSaved():
 	case !f.StepsAreSaved() && (sortIsDue || state.Unread == nil):
+	case state.Rules != Rules && env.Level >= wire.StatedLevel: // Until then, a leader with the old rules may follow.
+		return readAgain
 	case (sortIsDue || owesPurge && state.ErasedIn > dropped && state.PurgeAt == nil) && last > dropped:
 		return sortBatches
 	case state.Unread != nil:
@@ -46,6 +48,13 @@ func NextStep(f *feed.Feed, tuning *ledger.Tuning, mayPurge bool) Step {
 
 func stepFrom(stored *wire.FeedHead) *wire.FeedChange {
 	return &wire.FeedChange{Head: &wire.FeedHead{Namespace: stored.Namespace, Run: stored.Run, Index: stored.Index.CloneVT()}}
+}
+
+// readAgain has every task read by the present rules. The old postings stay, and cost at most a needless read.
+func readAgain(_ ledger.KeyedStore, _ *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange {
+	step := stepFrom(stored)
+	step.Head.Index.Rules, step.Head.Index.Unread = Rules, &wire.ReplayPlace{}
+	return step
 }
 
 // readTasks takes in the tasks from before the index.

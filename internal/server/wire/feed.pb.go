@@ -389,6 +389,7 @@ type IndexState struct {
 	Purged        uint64 `protobuf:"varint,5,opt,name=purged,proto3" json:"purged,omitempty"`
 	Purging       uint64 `protobuf:"varint,6,opt,name=purging,proto3" json:"purging,omitempty"`
 	PurgeAt       []byte `protobuf:"bytes,7,opt,name=purge_at,json=purgeAt,proto3" json:"purge_at,omitempty"` // Empty unless a purge is under way.
+	Rules         uint32 `protobuf:"varint,8,opt,name=rules,proto3" json:"rules,omitempty"`                   // The version of search's rules by which it reads tasks. From level 7 on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +471,13 @@ func (x *IndexState) GetPurgeAt() []byte {
 		return x.PurgeAt
 	}
 	return nil
+}
+
+func (x *IndexState) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 type FeedRecord struct {
@@ -1100,7 +1108,7 @@ const file_wire_feed_proto_rawDesc = "" +
 	"\akeep_ms\x18\x04 \x01(\x04R\x06keepMs\x12\x18\n" +
 	"\adropped\x18\x05 \x01(\x04R\adropped\x12%\n" +
 	"\x0ewhole_after_ms\x18\xd7\x01 \x01(\x03R\fwholeAfterMs\x12$\n" +
-	"\rsince_opening\x18\xd8\x01 \x01(\bR\fsinceOpening\"\xeb\x01\n" +
+	"\rsince_opening\x18\xd8\x01 \x01(\bR\fsinceOpening\"\x81\x02\n" +
 	"\n" +
 	"IndexState\x12\x14\n" +
 	"\x05steps\x18\x01 \x01(\x04R\x05steps\x126\n" +
@@ -1109,7 +1117,8 @@ const file_wire_feed_proto_rawDesc = "" +
 	"\terased_in\x18\x04 \x01(\x04R\berasedIn\x12\x16\n" +
 	"\x06purged\x18\x05 \x01(\x04R\x06purged\x12\x18\n" +
 	"\apurging\x18\x06 \x01(\x04R\apurging\x12\x19\n" +
-	"\bpurge_at\x18\a \x01(\fR\apurgeAt\"L\n" +
+	"\bpurge_at\x18\a \x01(\fR\apurgeAt\x12\x14\n" +
+	"\x05rules\x18\b \x01(\rR\x05rules\"L\n" +
 	"\n" +
 	"FeedRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

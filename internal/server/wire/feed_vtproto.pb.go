@@ -137,6 +137,7 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.ErasedIn = m.ErasedIn
 	r.Purged = m.Purged
 	r.Purging = m.Purging
+	r.Rules = m.Rules
 	if rhs := m.PurgeAt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -551,6 +552,9 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 		return false
 	}
 	if string(this.PurgeAt) != string(that.PurgeAt) {
+		return false
+	}
+	if this.Rules != that.Rules {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1199,6 +1203,11 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rules != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rules))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.PurgeAt) > 0 {
 		i -= len(m.PurgeAt)
@@ -1991,6 +2000,9 @@ func (m *IndexState) SizeVT() (n int) {
 	l = len(m.PurgeAt)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Rules != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rules))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3211,6 +3223,25 @@ func (m *IndexState) UnmarshalVT(dAtA []byte) error {
 				m.PurgeAt = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)
+			}
+			m.Rules = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rules |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5673,6 +5704,25 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PurgeAt = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rules", wireType)
+			}
+			m.Rules = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rules |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1137,6 +1137,7 @@ type Waiter struct {
 	Restored      bool                   `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`                            // It was granted before its partition's latest hold.
 	Held          bool                   `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`                                    // Its partition is.
 	NoCancel      bool                   `protobuf:"varint,8,opt,name=no_cancel,json=noCancel,proto3" json:"no_cancel,omitempty"`            // Its provider's workers have no cancel function.
+	NoCheck       bool                   `protobuf:"varint,9,opt,name=no_check,json=noCheck,proto3" json:"no_check,omitempty"`               // As in its last finding.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1223,6 +1224,13 @@ func (x *Waiter) GetHeld() bool {
 func (x *Waiter) GetNoCancel() bool {
 	if x != nil {
 		return x.NoCancel
+	}
+	return false
+}
+
+func (x *Waiter) GetNoCheck() bool {
+	if x != nil {
+		return x.NoCheck
 	}
 	return false
 }
@@ -1318,7 +1326,7 @@ const file_wire_review_proto_rawDesc = "" +
 	"\ayounger\x18U \x01(\x04R\ayounger\x12\x16\n" +
 	"\x06polled\x18\x04 \x03(\tR\x06polled\x12\x1b\n" +
 	"\tnewly_led\x18\x05 \x01(\bR\bnewlyLed\x12\x1c\n" +
-	"\tunreached\x18\x06 \x03(\rR\tunreached\"\x90\x02\n" +
+	"\tunreached\x18\x06 \x03(\rR\tunreached\"\xab\x02\n" +
 	"\x06Waiter\x123\n" +
 	"\x05claim\x18\x01 \x01(\v2\x1d.intentledger.v1.WaitingClaimR\x05claim\x12\x1e\n" +
 	"\bbound_ms\x18\x02 \x01(\rH\x00R\aboundMs\x88\x01\x01\x12\"\n" +
@@ -1327,7 +1335,8 @@ const file_wire_review_proto_rawDesc = "" +
 	"\tno_worker\x18\x05 \x01(\bR\bnoWorker\x12\x1a\n" +
 	"\brestored\x18\x06 \x01(\bR\brestored\x12\x12\n" +
 	"\x04held\x18\a \x01(\bR\x04held\x12\x1b\n" +
-	"\tno_cancel\x18\b \x01(\bR\bnoCancelB\v\n" +
+	"\tno_cancel\x18\b \x01(\bR\bnoCancel\x12\x19\n" +
+	"\bno_check\x18\t \x01(\bR\anoCheckB\v\n" +
 	"\t_bound_msB#Z!intentledger/internal/server/wireb\x06proto3"
 
 var (

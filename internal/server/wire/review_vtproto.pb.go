@@ -563,6 +563,7 @@ func (m *Waiter) CloneVT() *Waiter {
 	r.Restored = m.Restored
 	r.Held = m.Held
 	r.NoCancel = m.NoCancel
+	r.NoCheck = m.NoCheck
 	if rhs := m.Claim; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.WaitingClaim }); ok {
 			r.Claim = vtpb.CloneVT()
@@ -1528,6 +1529,9 @@ func (this *Waiter) EqualVT(that *Waiter) bool {
 		return false
 	}
 	if this.NoCancel != that.NoCancel {
+		return false
+	}
+	if this.NoCheck != that.NoCheck {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3032,6 +3036,16 @@ func (m *Waiter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoCheck {
+		i--
+		if m.NoCheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.NoCancel {
 		i--
 		if m.NoCancel {
@@ -3801,6 +3815,9 @@ func (m *Waiter) SizeVT() (n int) {
 		n += 2
 	}
 	if m.NoCancel {
+		n += 2
+	}
+	if m.NoCheck {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7042,6 +7059,26 @@ func (m *Waiter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoCancel = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10343,6 +10380,26 @@ func (m *Waiter) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NoCancel = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

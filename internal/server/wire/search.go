@@ -18,6 +18,7 @@ func AddSpending(totals []*v1.Spending, more *v1.Spending) []*v1.Spending {
 	}
 	t := totals[i]
 	t.Paid, t.Held, t.Refunded = t.Paid+more.Paid, t.Held+more.Held, t.Refunded+more.Refunded
+	t.Pending += more.Pending
 	t.Entries, t.DuplicatesPrevented = t.Entries+more.Entries, t.DuplicatesPrevented+more.DuplicatesPrevented
 	return totals
 }

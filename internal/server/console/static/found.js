@@ -16,7 +16,7 @@ const hintAfterMs = 1000;
 export function foundClaims({ call, who }, text) {
   const status = line();
   const list = line();
-  const scope = who.choosesNamespace && notice("info", `Only the namespace ${who.namespace} was searched for subjects, keys and references. Choose another at the top to search that.`);
+  const scope = who.choosesNamespace && notice("info", `Only the namespace ${who.namespace} was searched for subjects, keys and receipts. Choose another at the top to search that.`);
   const section = h("section", { className: "found" }, scope, status, list);
   /** @type {Map<string, Claim>} */
   const claims = new Map();

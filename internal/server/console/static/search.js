@@ -68,8 +68,8 @@ function resultsOf(found, typed, who) {
   const part = name(typed.trim());
   const missing = line(unreached([...silent], "tasks"));
   if (tasks.length === 0 && !cursor && silent.size === 0) {
-    return found.noClaim && empty("Nothing was found", "No claim has ", part, " as its token, in its subject or key, or as a reference, and no task has it in its name. ",
-      "A reference needs its hyphens and spaces, so try its digits alone. Subjects and references of the last 10 s may be missed.");
+    return found.noClaim && empty("Nothing was found", "No claim has ", part, " as its token, or in its subject, key or receipt, and no task has it in its name. ",
+      "Only whole words count. The search misses erased tasks, receipts that your key may not read, and perhaps the last 10 s.");
   }
   const sofar = cursor ? `, in the ${percent}% that have been searched.${isUnderWay(found) ? " Searching…" : ""}` : ".";
   const namespaces = who.choosesNamespace ? ["Namespace"] : [];

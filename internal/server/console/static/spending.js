@@ -1,6 +1,6 @@
 // What a period's entries come to, by provider, kind and currency.
 
-import { whoami } from "./api.js";
+import { ApiError, whoami } from "./api.js";
 import { empty, field, form, h, href, line, link, muted, name, nodes, notice, table, visit } from "./dom.js";
 import { downloadButton } from "./download.js";
 import { surveyPages } from "./pages.js";
@@ -8,18 +8,18 @@ import { count, counted, moment } from "./words.js";
 
 const hourMs = 3_600_000;
 const mostEntries = 500_000;
-const figures = /** @type {const} */ (["paid", "held", "refunded", "entries", "duplicatesPrevented"]);
+const figures = /** @type {const} */ (["paid", "pending", "held", "refunded", "entries", "duplicatesPrevented"]);
 
-/** @typedef {{provider: string, fromMs: number, toMs: number}} Period */
+/** @typedef {{provider: string, fromMs: number, toMs: number, allowPartial: boolean}} Period */
 /** @typedef {{provider: string, kind: string, currency: string, sums: bigint[]}} Total */
 /** @typedef {{period: Period, readAtMs: number, totals: Total[], entries: number, erased: number, unsettled: number}} Report */
 
 /** @param {Context} context */
 export function spendingPage(context) {
-  const { params, call } = context;
+  const { params, who, call } = context;
   const [provider, to] = [params.get("provider") ?? "", params.get("to") ?? ""];
   const from = params.get("from") ?? new Date(Date.now() - hourMs).toISOString().slice(0, 16);
-  const period = { provider, fromMs: Date.parse(`${from}Z`), toMs: to ? Date.parse(`${to}Z`) : 0 };
+  const period = { provider, fromMs: Date.parse(`${from}Z`), toMs: to ? Date.parse(`${to}Z`) : 0, allowPartial: params.has("partial") };
   const inputs = {
     provider: h("input", { value: provider, placeholder: "all", spellcheck: false }),
     from: h("input", { type: "datetime-local", value: from, required: true }),
@@ -29,10 +29,18 @@ export function spendingPage(context) {
   const results = line(muted("Adding up… This reads every task, unless the namespace's feed has kept the whole period."));
   const show = (/** @type {Child} */ content) => results.replaceChildren(...nodes(content));
   if (period.fromMs >= 0 && (!to || period.toMs > period.fromMs)) {
-    addUp(context, period).then((report) => show([missingOf(report), resultsOf(report, call)]), (error) => show(notice("bad", "No total is shown. ", error.message)));
+    const partial = href("spending", { provider, from, to, partial: 1 });
+    addUp(context, period).then((report) => show([missingOf(report), resultsOf(report, who, call)]), (error) => show(noTotal(error, partial)));
   } else show(notice("bad", "The period must end after it begins."));
   const filters = form(apply, field("Provider", inputs.provider), field("From (UTC)", inputs.from), field("Until (UTC)", inputs.to), h("button", {}, "Add up"));
-  return Promise.resolve([h("div", { className: "filters" }, filters), h("div", { className: "spending" }, results)]);
+  const scope = who.choosesNamespace && notice("info", `Only the namespace ${who.namespace} is added up. Choose another at the top to add that up.`);
+  return Promise.resolve([h("div", { className: "filters" }, filters), scope, h("div", { className: "spending" }, results)]);
+}
+
+/** @param {Error} error @param {string} partial The address of the same sum without erased tasks. */
+function noTotal(error, partial) {
+  if (!(error instanceof ApiError && error.message.startsWith("PARTIAL:"))) return notice("bad", "No total is shown. ", error.message);
+  return notice("bad", "No total is shown. Tasks of this period have been erased, and no feed has kept their entries. ", link(partial, "Add up the tasks that are left."));
 }
 
 /** @param {Call} call @param {object} query */
@@ -67,22 +75,23 @@ async function addUp({ call, namespace }, asked) {
 /** @param {Report} report */
 const missingOf = ({ erased, unsettled, period }) => [
   erased > 0 && notice("bad", `No feed has kept the whole period, so this lacks the entries of erased tasks (at most ${count(erased)}).`),
-  unsettled > 0 && notice("warn", `This may lack the money of ${counted(unsettled, "call")}, IN_DOUBT or FOUND in the `, link(href("queue", { provider: period.provider }), "review queue"), "."),
+  unsettled > 0 && notice("warn", `This may lack the money of ${counted(unsettled, "call")} with no entry yet. See the `, link(href("queue", { provider: period.provider }), "review queue"), "."),
 ];
 
-/** @param {Report} report @param {Call} call */
-function resultsOf(report, call) {
+/** @param {Report} report @param {Identity} who @param {Call} call */
+function resultsOf(report, who, call) {
   const { totals, period, readAtMs, erased, unsettled } = report;
-  if (totals.length === 0) return empty("No entries", "None is on record for the period", period.provider && [" at ", name(period.provider), ". Names must match exactly"], ".");
+  if (totals.length === 0) return empty("No entries", "None is on record for the period", who.choosesNamespace && [" in the namespace ", name(who.namespace)],
+    period.provider && [" at ", name(period.provider), ". Names must match exactly"], ".");
   const { day } = moment(String(period.fromMs));
   const coverage = [...[period.fromMs, period.toMs, readAtMs].map((ms) => new Date(ms).toISOString()), BigInt(erased), BigInt(unsettled)];
   return [
-    table(["Provider", "Kind", "Currency", "Paid", "Held", "Refunded", "Entries", "Kept by reruns"], totals.map((t) => [name(t.provider), name(t.kind), name(t.currency), ...t.sums.map(count)])),
-    h("p", {}, muted(`Until ${moment(String(period.toMs)).full}. Amounts are in minor units. Refunds and cancellations have been taken off what is paid. `,
+    table(["Provider", "Kind", "Currency", "Paid", "Of that, pending", "Held", "Refunded", "Entries", "Kept by reruns"], totals.map((t) => [name(t.provider), name(t.kind), name(t.currency), ...t.sums.map(count)])),
+    h("p", {}, muted(`Until ${moment(String(period.toMs)).full}. Amounts are in minor units. Refunds and cancellations have been taken off what is paid. A pending call may still fail. `,
       "A rerun is a retry, or a resumption after a pause. Refusals, and other steps that were handed an effect, are not counted as kept.")),
     downloadButton("Download the totals", `spending-${day}.csv`,
-      ["provider", "currency", "paid", "held", "refunded", "entries", "kept_by_reruns", "kind", "from", "to", "read_at", "erased_tasks_left_out", "unsettled_calls"],
-      () => totals.map((t) => [t.provider, t.currency, ...t.sums, t.kind, ...coverage])),
+      ["provider", "currency", "paid", "held", "refunded", "entries", "kept_by_reruns", "kind", "from", "to", "read_at", "erased_tasks_left_out", "unsettled_calls", "pending"],
+      () => totals.map(({ provider, currency, kind, sums: [paid = 0n, pending = 0n, ...rest] }) => [provider, currency, paid, ...rest, kind, ...coverage, pending])),
     downloadButton("Download the entries", `entries-${day}.csv`, ["time", "task", "token", "provider", "kind", "purpose", "currency", "paid", "held", "refunded", "by"],
       () => entriesOf(call, report)),
   ];

@@ -46,7 +46,7 @@ export async function taskPage(context) {
   );
   return [
     h("div", { className: "filters" }, overview(summary, similar), !summary.closure && closeButton(task, context)),
-    summary.closure && closure(summary.closure),
+    summary.closure && closure(summary.closure, books.whole ? books.standing.length : undefined),
     deadline && !summary.closure && due(deadline, overdue),
     statement(books, budgets, task),
     open.length > 0 && openClaims(open, focus, summary.closure !== undefined, context),
@@ -105,12 +105,14 @@ function due({ requires, atMs, otherwise }, overdue) {
   return notice("info", "It must have ", list(requires), ` by ${moment(atMs).full}, or its effects are ${otherwise === "OVERDUE_CANCEL" ? "cancelled" : "listed"}.`);
 }
 
-/** @param {Closure} c */
-function closure(c) {
+/** @param {Closure} c @param {number} [standing] The effects that stand now, if all were read. */
+function closure(c, standing) {
+  const left = standing ? `: ${count(standing)} still ${standing === 1 ? "stands" : "stand"}` : "";
   return notice(c.settled && !c.kept ? "info" : "warn", `Closed on ${moment(c.closedAtMs).full}`, c.actor && ` by ${c.actor}`,
     c.cancel ? ", cancelling its effects" : ", keeping its effects", c.note && [" (", name(c.note), ")"], ". ",
-    c.kept && `${counted(c.kept, "effect")} could not be cancelled, and ${c.kept === "1" ? "stands" : "stand"}. `,
-    !c.settled && `Still to settle: ${counted(c.waiting, "waiting claim")}, and ${counted(c.effectsLeft, "effect")} to cancel.`);
+    c.cancelling && `Its effects are being cancelled, one after another${left}. A charge waits until its bookings have gone. `,
+    !c.cancelling && c.kept && `${counted(c.kept, "effect")} could not be cancelled, and ${c.kept === "1" ? "stands" : "stand"}. `,
+    c.waiting && `Still to settle: ${counted(c.waiting, "waiting claim")}.`);
 }
 
 /** @param {Claim[]} open @param {string} focus @param {boolean} closed The close then decides on a FOUND claim. @param {Context} context */

@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file intentledger/v1/search.proto.
  */
 export const file_intentledger_v1_search: GenFile = /*@__PURE__*/
-  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvc2VhcmNoLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiHQoPU2V0SW5kZXhSZXF1ZXN0EgoKAm9uGAEgASgIIhIKEFNldEluZGV4UmVzcG9uc2UiMwoTU2VhcmNoQ2xhaW1zUmVxdWVzdBIMCgR0ZXh0GAEgASgJEg4KBmN1cnNvchgCIAEoCSJmChRTZWFyY2hDbGFpbXNSZXNwb25zZRImCgZjbGFpbXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SEwoLbmV4dF9jdXJzb3IYAiABKAkSEQoJdW5yZWFjaGVkGAMgAygNIm0KE0xpc3RTcGVuZGluZ1JlcXVlc3QSEAoIcHJvdmlkZXIYASABKAkSDwoHZnJvbV9tcxgCIAEoAxINCgV0b19tcxgDIAEoAxIUCgx3aXRoX2VudHJpZXMYBCABKAgSDgoGY3Vyc29yGAUgASgJIscBChRMaXN0U3BlbmRpbmdSZXNwb25zZRIpCgZ0b3RhbHMYASADKAsyGS5pbnRlbnRsZWRnZXIudjEuU3BlbmRpbmcSKwoHZW50cmllcxgCIAMoCzIaLmludGVudGxlZGdlci52MS5GZWVkRXZlbnQSEwoLbmV4dF9jdXJzb3IYAyABKAkSEQoJdW5yZWFjaGVkGAQgAygNEhUKDGVyYXNlZF90YXNrcxi+ASABKAQSGAoPdW5zZXR0bGVkX2NhbGxzGL8BIAEoBCKZAQoIU3BlbmRpbmcSEAoIcHJvdmlkZXIYASABKAkSDAoEa2luZBgIIAEoCRIQCghjdXJyZW5jeRgCIAEoCRIMCgRwYWlkGAMgASgDEgwKBGhlbGQYBCABKAMSEAoIcmVmdW5kZWQYBSABKAMSDwoHZW50cmllcxgGIAEoBBIcChRkdXBsaWNhdGVzX3ByZXZlbnRlZBgHIAEoBEIrWilpbnRlbnRsZWRnZXIvYXBpL2ludGVudGxlZGdlci92MTtsZWRnZXJ2MWIGcHJvdG8z", [file_intentledger_v1_feed, file_intentledger_v1_ledger]);
+  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvc2VhcmNoLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiHQoPU2V0SW5kZXhSZXF1ZXN0EgoKAm9uGAEgASgIIhIKEFNldEluZGV4UmVzcG9uc2UiMwoTU2VhcmNoQ2xhaW1zUmVxdWVzdBIMCgR0ZXh0GAEgASgJEg4KBmN1cnNvchgCIAEoCSJmChRTZWFyY2hDbGFpbXNSZXNwb25zZRImCgZjbGFpbXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SEwoLbmV4dF9jdXJzb3IYAiABKAkSEQoJdW5yZWFjaGVkGAMgAygNIoQBChNMaXN0U3BlbmRpbmdSZXF1ZXN0EhAKCHByb3ZpZGVyGAEgASgJEg8KB2Zyb21fbXMYAiABKAMSDQoFdG9fbXMYAyABKAMSFAoMd2l0aF9lbnRyaWVzGAQgASgIEg4KBmN1cnNvchgFIAEoCRIVCg1hbGxvd19wYXJ0aWFsGAYgASgIIscBChRMaXN0U3BlbmRpbmdSZXNwb25zZRIpCgZ0b3RhbHMYASADKAsyGS5pbnRlbnRsZWRnZXIudjEuU3BlbmRpbmcSKwoHZW50cmllcxgCIAMoCzIaLmludGVudGxlZGdlci52MS5GZWVkRXZlbnQSEwoLbmV4dF9jdXJzb3IYAyABKAkSEQoJdW5yZWFjaGVkGAQgAygNEhUKDGVyYXNlZF90YXNrcxi+ASABKAQSGAoPdW5zZXR0bGVkX2NhbGxzGL8BIAEoBCKqAQoIU3BlbmRpbmcSEAoIcHJvdmlkZXIYASABKAkSDAoEa2luZBgIIAEoCRIQCghjdXJyZW5jeRgCIAEoCRIMCgRwYWlkGAMgASgDEgwKBGhlbGQYBCABKAMSEAoIcmVmdW5kZWQYBSABKAMSDwoHZW50cmllcxgGIAEoBBIPCgdwZW5kaW5nGAkgASgDEhwKFGR1cGxpY2F0ZXNfcHJldmVudGVkGAcgASgEQitaKWludGVudGxlZGdlci9hcGkvaW50ZW50bGVkZ2VyL3YxO2xlZGdlcnYxYgZwcm90bzM", [file_intentledger_v1_feed, file_intentledger_v1_ledger]);
 
 /**
  * @generated from message intentledger.v1.SetIndexRequest
@@ -56,7 +56,8 @@ export const SetIndexResponseSchema: GenMessage<SetIndexResponse> = /*@__PURE__*
  */
 export type SearchClaimsRequest = Message<"intentledger.v1.SearchClaimsRequest"> & {
   /**
-   * Whole words of an intent's subject, or a reference in a receipt, such as a confirmation number. Case and accents do not matter.
+   * Whole words of an intent's subject, or of a key or a receipt, such as a confirmation number. Case and accents
+   * do not matter, and nor do a receipt's spaces and hyphens.
    *
    * @generated from field: string text = 1;
    */
@@ -141,6 +142,13 @@ export type ListSpendingRequest = Message<"intentledger.v1.ListSpendingRequest">
    * @generated from field: string cursor = 5;
    */
   cursor: string;
+
+  /**
+   * Without this, a page that meets an erased task which may have had entries in the period is FAILED_PRECONDITION.
+   *
+   * @generated from field: bool allow_partial = 6;
+   */
+  allowPartial: boolean;
 };
 
 /**
@@ -181,14 +189,15 @@ export type ListSpendingResponse = Message<"intentledger.v1.ListSpendingResponse
   unreached: number[];
 
   /**
-   * Erased tasks that may have had entries in the period, which are not counted. There are none if the feed has kept the period.
+   * With allow_partial: the erased tasks that may have had entries in the period. There are none if the feed has kept the period.
    *
    * @generated from field: uint64 erased_tasks = 190;
    */
   erasedTasks: bigint;
 
   /**
-   * On the last page: the provider's claims that are IN_DOUBT or FOUND now. Each may have moved money that has no entry yet.
+   * On the last page: the provider's calls from before the period's end that may have moved money, and have no entry yet. They are
+   * IN_DOUBT, or FOUND follow-ups, or of unknown amount. Waiting or pending claims beyond the first 5,000 all count.
    *
    * @generated from field: uint64 unsettled_calls = 191;
    */
@@ -244,6 +253,13 @@ export type Spending = Message<"intentledger.v1.Spending"> & {
    * @generated from field: uint64 entries = 6;
    */
   entries: bigint;
+
+  /**
+   * On the last page: the part of paid whose calls are still pending, and may fail. A call that was under way at either end of the period counts.
+   *
+   * @generated from field: int64 pending = 9;
+   */
+  pending: bigint;
 
   /**
    * How often a step that ran again, as a retry or after a pause, kept an earlier attempt's effect. That is not every duplicate

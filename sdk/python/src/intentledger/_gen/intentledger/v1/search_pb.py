@@ -79,7 +79,8 @@ class SearchClaimsRequest(Message[_SearchClaimsRequestFields]):
 
     Attributes:
         text:
-            Whole words of an intent's subject, or a reference in a receipt, such as a confirmation number. Case and accents do not matter.
+            Whole words of an intent's subject, or of a key or a receipt, such as a confirmation number. Case and accents
+            do not matter, and nor do a receipt's spaces and hyphens.
 
             ```proto
             string text = 1;
@@ -150,7 +151,7 @@ class SearchClaimsResponse(Message[_SearchClaimsResponseFields]):
         next_cursor: str
         unreached: list[int]
 
-_ListSpendingRequestFields: TypeAlias = Literal["provider", "from_ms", "to_ms", "with_entries", "cursor"]
+_ListSpendingRequestFields: TypeAlias = Literal["provider", "from_ms", "to_ms", "with_entries", "cursor", "allow_partial"]
 
 class ListSpendingRequest(Message[_ListSpendingRequestFields]):
     """
@@ -185,9 +186,15 @@ class ListSpendingRequest(Message[_ListSpendingRequestFields]):
             ```proto
             string cursor = 5;
             ```
+        allow_partial:
+            Without this, a page that meets an erased task which may have had entries in the period is FAILED_PRECONDITION.
+
+            ```proto
+            bool allow_partial = 6;
+            ```
     """
 
-    __slots__ = ("provider", "from_ms", "to_ms", "with_entries", "cursor")
+    __slots__ = ("provider", "from_ms", "to_ms", "with_entries", "cursor", "allow_partial")
 
     if TYPE_CHECKING:
 
@@ -199,6 +206,7 @@ class ListSpendingRequest(Message[_ListSpendingRequestFields]):
             to_ms: int = 0,
             with_entries: bool = False,
             cursor: str = "",
+            allow_partial: bool = False,
         ) -> None:
             pass
 
@@ -207,6 +215,7 @@ class ListSpendingRequest(Message[_ListSpendingRequestFields]):
         to_ms: int
         with_entries: bool
         cursor: str
+        allow_partial: bool
 
 _ListSpendingResponseFields: TypeAlias = Literal["totals", "entries", "next_cursor", "unreached", "erased_tasks", "unsettled_calls"]
 
@@ -240,13 +249,14 @@ class ListSpendingResponse(Message[_ListSpendingResponseFields]):
             repeated uint32 unreached = 4 [packed = true];
             ```
         erased_tasks:
-            Erased tasks that may have had entries in the period, which are not counted. There are none if the feed has kept the period.
+            With allow_partial: the erased tasks that may have had entries in the period. There are none if the feed has kept the period.
 
             ```proto
             uint64 erased_tasks = 190;
             ```
         unsettled_calls:
-            On the last page: the provider's claims that are IN_DOUBT or FOUND now. Each may have moved money that has no entry yet.
+            On the last page: the provider's calls from before the period's end that may have moved money, and have no entry yet. They are
+            IN_DOUBT, or FOUND follow-ups, or of unknown amount. Waiting or pending claims beyond the first 5,000 all count.
 
             ```proto
             uint64 unsettled_calls = 191;
@@ -276,7 +286,7 @@ class ListSpendingResponse(Message[_ListSpendingResponseFields]):
         erased_tasks: int
         unsettled_calls: int
 
-_SpendingFields: TypeAlias = Literal["provider", "kind", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented"]
+_SpendingFields: TypeAlias = Literal["provider", "kind", "currency", "paid", "held", "refunded", "entries", "pending", "duplicates_prevented"]
 
 class Spending(Message[_SpendingFields]):
     """
@@ -317,6 +327,12 @@ class Spending(Message[_SpendingFields]):
             ```proto
             uint64 entries = 6;
             ```
+        pending:
+            On the last page: the part of paid whose calls are still pending, and may fail. A call that was under way at either end of the period counts.
+
+            ```proto
+            int64 pending = 9;
+            ```
         duplicates_prevented:
             How often a step that ran again, as a retry or after a pause, kept an earlier attempt's effect. That is not every duplicate
             that was prevented: it leaves out refusals, other steps that were handed the effect, and redeliveries of a finished step.
@@ -326,7 +342,7 @@ class Spending(Message[_SpendingFields]):
             ```
     """
 
-    __slots__ = ("provider", "kind", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented")
+    __slots__ = ("provider", "kind", "currency", "paid", "held", "refunded", "entries", "pending", "duplicates_prevented")
 
     if TYPE_CHECKING:
 
@@ -340,6 +356,7 @@ class Spending(Message[_SpendingFields]):
             held: int = 0,
             refunded: int = 0,
             entries: int = 0,
+            pending: int = 0,
             duplicates_prevented: int = 0,
         ) -> None:
             pass
@@ -351,11 +368,12 @@ class Spending(Message[_SpendingFields]):
         held: int
         refunded: int
         entries: int
+        pending: int
         duplicates_prevented: int
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/search.proto\x12\x0fintentledger.v1\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto"!\n\x0fSetIndexRequest\x12\x0e\n\x02on\x18\x01 \x01(\x08R\x02on"\x12\n\x10SetIndexResponse"A\n\x13SearchClaimsRequest\x12\x12\n\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor"\x85\x01\n\x14SearchClaimsResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached"\x9a\x01\n\x13ListSpendingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07from_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n\x0cwith_entries\x18\x04 \x01(\x08R\x0bwithEntries\x12\x16\n\x06cursor\x18\x05 \x01(\tR\x06cursor"\x8c\x02\n\x14ListSpendingResponse\x121\n\x06totals\x18\x01 \x03(\x0b2\x19.intentledger.v1.SpendingR\x06totals\x124\n\x07entries\x18\x02 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x03 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached\x12"\n\x0cerased_tasks\x18\xbe\x01 \x01(\x04R\x0berasedTasks\x12(\n\x0funsettled_calls\x18\xbf\x01 \x01(\x04R\x0eunsettledCalls"\xe7\x01\n\x08Spending\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x12\n\x04kind\x18\x08 \x01(\tR\x04kind\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x03 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x04 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x05 \x01(\x03R\x08refunded\x12\x18\n\x07entries\x18\x06 \x01(\x04R\x07entries\x121\n\x14duplicates_prevented\x18\x07 \x01(\x04R\x13duplicatesPreventedB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/search.proto\x12\x0fintentledger.v1\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto"!\n\x0fSetIndexRequest\x12\x0e\n\x02on\x18\x01 \x01(\x08R\x02on"\x12\n\x10SetIndexResponse"A\n\x13SearchClaimsRequest\x12\x12\n\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor"\x85\x01\n\x14SearchClaimsResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached"\xbf\x01\n\x13ListSpendingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07from_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n\x0cwith_entries\x18\x04 \x01(\x08R\x0bwithEntries\x12\x16\n\x06cursor\x18\x05 \x01(\tR\x06cursor\x12#\n\rallow_partial\x18\x06 \x01(\x08R\x0callowPartial"\x8c\x02\n\x14ListSpendingResponse\x121\n\x06totals\x18\x01 \x03(\x0b2\x19.intentledger.v1.SpendingR\x06totals\x124\n\x07entries\x18\x02 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x03 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached\x12"\n\x0cerased_tasks\x18\xbe\x01 \x01(\x04R\x0berasedTasks\x12(\n\x0funsettled_calls\x18\xbf\x01 \x01(\x04R\x0eunsettledCalls"\x81\x02\n\x08Spending\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x12\n\x04kind\x18\x08 \x01(\tR\x04kind\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x03 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x04 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x05 \x01(\x03R\x08refunded\x12\x18\n\x07entries\x18\x06 \x01(\x04R\x07entries\x12\x18\n\x07pending\x18\t \x01(\x03R\x07pending\x121\n\x14duplicates_prevented\x18\x07 \x01(\x04R\x13duplicatesPreventedB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         feed_pb.desc(),
         ledger_pb.desc(),
