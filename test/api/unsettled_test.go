@@ -53,5 +53,5 @@ func TestARefusedRetryIsInTheHistory(t *testing.T) {
 	a.root.ok("Ledger/Release", `{"attempt":%s}`, retry)
 
 	a.want(0, "no retry has finished it", "claims")
-	a.want(0, "was refused a call as DIFFERS, since its step already had lodging at hotels ("+token, "task history trip")
+	a.want(0, "was refused as DIFFERS, since it asked for something other than the lodging at hotels ("+token, "task history trip")
 }

@@ -158,7 +158,7 @@ test("spending marks pending money, and does not doubt a found sale that it coun
   const token = await api.claim(attempt, "marked", { intent: { kind: "payment" }, ...money("CHARGE", 450, { currency: "usd" }) });
   await api.call("Ledger/Commit", { attempt, token, pending: true });
   const page = await open(t, "#/spending?provider=marked&partial=1");
-  await sees(page, "Of that, pending");
+  await sees(page, "Of paid, pending");
   assert.deepEqual(await rowsOf(page, "spending"), ["marked payment usd 750 450 0 0 2 0"]);
   assert.equal(await page.getByText("may lack").count(), 0);
   await shoot(page, "pending");
@@ -196,6 +196,6 @@ test("a retry that was refused is in the timeline, and is not said to be missing
   await api.call("Ledger/Release", { attempt: retry });
   const page = await open(t, taskHash("refused"));
   await sees(page, "no retry has finished it");
-  await sees(page.locator(".timeline"), "was refused a call as DIFFERS, since its step already had lodging");
+  await sees(page.locator(".timeline"), "was refused as DIFFERS, since it asked for something other than the lodging");
   await shoot(page, "refused");
 });

@@ -142,6 +142,12 @@ func (t *hindsight) event(at offset) *v1.Event {
 	return e
 }
 
+var refusalWords = map[v1.Reason]string{
+	v1.Reason_REASON_DIFFERS:  "it asked for something other than the",
+	v1.Reason_REASON_DRIFT:    "it had yet to repeat, keep or cancel the",
+	v1.Reason_REASON_CONFLICT: "its call did not fit the",
+}
+
 // showRefusal is nil for any other note.
 func (t *hindsight) showRefusal(f *fact, e *v1.Event) *v1.Event {
 	var note wire.Note
@@ -151,10 +157,10 @@ func (t *hindsight) showRefusal(f *fact, e *v1.Event) *v1.Event {
 		return nil
 	}
 	e.Kind, e.Payload = v1.EventKind_EVENT_KIND_REFUSED, nil
-	e.Text = "was refused a call as " + strings.TrimPrefix(call.Refused.String(), "REASON_")
+	e.Text = "was refused as " + strings.TrimPrefix(call.Refused.String(), "REASON_")
 	if call.Base != 0 {
 		c := t.claimAt(offset(call.Base))
-		e.Text += fmt.Sprintf(", since its step already had %s at %s (%s)", c.what(), c.provider, c.tokenText())
+		e.Text += fmt.Sprintf(", since %s %s at %s (%s)", refusalWords[call.Refused], c.what(), c.provider, c.tokenText())
 	}
 	return e
 }

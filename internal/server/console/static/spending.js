@@ -86,7 +86,7 @@ function resultsOf(report, who, call) {
   const { day } = moment(String(period.fromMs));
   const coverage = [...[period.fromMs, period.toMs, readAtMs].map((ms) => new Date(ms).toISOString()), BigInt(erased), BigInt(unsettled)];
   return [
-    table(["Provider", "Kind", "Currency", "Paid", "Of that, pending", "Held", "Refunded", "Entries", "Kept by reruns"], totals.map((t) => [name(t.provider), name(t.kind), name(t.currency), ...t.sums.map(count)])),
+    table(["Provider", "Kind", "Currency", "Paid", "Of paid, pending", "Held", "Refunded", "Entries", "Kept by reruns"], totals.map((t) => [name(t.provider), name(t.kind), name(t.currency), ...t.sums.map(count)])),
     h("p", {}, muted(`Until ${moment(String(period.toMs)).full}. Amounts are in minor units. Refunds and cancellations have been taken off what is paid. A pending call may still fail. `,
       "A rerun is a retry, or a resumption after a pause. Refusals, and other steps that were handed an effect, are not counted as kept.")),
     downloadButton("Download the totals", `spending-${day}.csv`,
