@@ -1,11 +1,11 @@
 # A607: a replaced charge mends no refused refund
 
-Status: fixed.
+Status: limit. It is a safe refusal.
 
-A model tester found it. In TypeScript and Go, a step caught a refund's CONFLICT and replaced its charge with a smaller one. It was UNMET at every try.
+A model tester found it. A step caught a refund's CONFLICT and replaced its charge with a smaller one. It was UNMET at every try.
 
-**Cause.** K608's fix took only a follow-up for the correction.
+**Attempt.** Up to 0.8.0, TypeScript and Go took a lower sale in that slot for the refund. That bred K701 and A705, which lost refunds.
 
-**Fix.** So is a lower sale that the attempt makes in that slot (K701). Python still wants the refund.
+**Why it stays.** Nothing says whether a charge of 220 is a price of 300 less the refund, or a price of 220 from which the refund is still owed. A step that means the first sets `allow_undone`.
 
-**Test.** "a smaller charge in its sale's place corrects a refused refund" in `approvals.test.ts`.
+`test/finds/new-approvals/replaced_charge_mends_no_refund.py` shows it.

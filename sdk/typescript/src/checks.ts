@@ -6,7 +6,7 @@ import { EndedAtProvider, invalid, Throttled } from "./errors.js";
 import { orderOf, toBeAwaited } from "./grant.js";
 import { integer } from "./inputs.js";
 import { type Accepted, unwrap } from "./pending.js";
-import { type CheckFinding, type Chore, kindsOfChecks, type ProviderKind } from "./provider.js";
+import { type CheckFinding, type Chore, kindsOfChecks, opaqueChecks, type ProviderKind } from "./provider.js";
 import { within } from "./signals.js";
 
 type Check<Request, Receipt> = (claim: Claim<Request>, signal: AbortSignal) => Promise<CheckFinding<Receipt>>;
@@ -120,7 +120,7 @@ const MAX_REMEMBERED = 10_000;
  */
 export function opaqueCheck<Request = unknown>(notify: Chore<Claim<Request>, unknown>): Check<Request, never> {
   const notified = new Set<string>();
-  return async (claim, signal) => {
+  const check: Check<Request, never> = async (claim, signal) => {
     if (!notified.has(claim.token)) {
       await notify(claim, signal);
       if (notified.size === MAX_REMEMBERED) notified.clear();
@@ -128,4 +128,6 @@ export function opaqueCheck<Request = unknown>(notify: Chore<Claim<Request>, unk
     }
     return { outcome: "unknown" };
   };
+  opaqueChecks.add(check);
+  return check;
 }

@@ -52,6 +52,9 @@ export type ProviderKind = (typeof KINDS)[number];
 /** The ready checks, with their provider's kind if it needs the token. */
 export const kindsOfChecks = new WeakMap<object, ProviderKind | undefined>();
 
+/** The checks that ask a person, since their provider cannot be asked. */
+export const opaqueChecks = new WeakSet<object>();
+
 /** A provider that only `needsToken` is treated as the stricter kind. */
 export function kindOf({ kind, check, needsToken }: AnyProvider): ProviderKind | undefined {
   const stated = flag("needsToken", needsToken ?? false) ? "idempotent" : undefined;

@@ -141,6 +141,15 @@ for (const [purpose, refund, amount] of [["hold", 80, 300], ["hold", 80, 220], [
   });
 }
 
+test("a retry does not refund what a lower charge has given back", async () => {
+  const { step, stay } = await trip();
+  const sale = { ...stay, ...charging };
+  await ledger.perform({ ...step, step: "hold" }, { ...sale, purpose: "hold", amount: 300 });
+  const work = (a: Attempt) => a.perform({ ...sale, purpose: "refund", key: "noise", amount: 80 }).catch(() => a.perform({ ...sale, amount: 220, ifDiffers: "replace" }));
+  for (const delivery of [1, 2]) await assert.rejects(ledger.run(step, work), { code: "unmet" }, `delivery ${delivery}`);
+  assert.equal((await ledger.standing(step.task)).totals.payment, 220);
+});
+
 for (const purpose of ["refund", "add"] as const) {
   for (const corrected of [false, true]) {
     test(`a refused ${purpose} on a hold is ${corrected ? "corrected under another key" : "not made good by the capture"}`, async () => {
