@@ -29,6 +29,8 @@ type move struct {
 
 func (m *move) String() string { return m.name }
 
+func (m *move) isDeclined() bool { return strings.HasPrefix(m.what, "no-") }
+
 func (m *move) opensSale() bool {
 	return !slices.Contains([]v1.Purpose{v1.Purpose_PURPOSE_CAPTURE, v1.Purpose_PURPOSE_RELEASE, v1.Purpose_PURPOSE_ADD, v1.Purpose_PURPOSE_REFUND}, m.purpose)
 }

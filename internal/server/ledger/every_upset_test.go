@@ -30,11 +30,28 @@ func judgeAmong(last *worker, allowed standings) outcome {
 }
 
 // relentedStandings are the books of the runs with no failure, in which the providers relent for any of the calls.
+// A retry makes such a call after others that came after it, so each may also move to a later place.
 func (s story) relentedStandings() (all standings) {
-	for relenting := range 1 << len(s.program) {
-		a := &worker{world: s.begin()}
-		a.relents = func(*move) bool { return relenting>>a.at&1 != 0 }
-		all = append(all, a.run("s", s.program).standing())
+	programs := [][]*move{s.program}
+	for from, m := range slices.Backward(s.program) {
+		for _, program := range programs {
+			for to := from + 1; to < len(program) && m.isDeclined(); to++ {
+				programs = append(programs, slices.Insert(slices.Delete(slices.Clone(program), from, from+1), to, m))
+			}
+		}
+	}
+	for _, program := range programs {
+		var declined int
+		for at, m := range program {
+			declined |= count(m.isDeclined()) << at
+		}
+		for relenting := range declined + 1 {
+			if relenting&^declined == 0 {
+				a := &worker{world: s.begin()}
+				a.relents = func(*move) bool { return relenting>>a.at&1 != 0 }
+				all = append(all, a.run("s", program).standing())
+			}
+		}
 	}
 	return all
 }
@@ -42,16 +59,17 @@ func (s story) relentedStandings() (all standings) {
 // The providers now carry out what they declined. The step must end as a run could have in which they relented for some of its calls.
 func TestExhaustiveRetryAfterAProviderRelentsEndsAsSomeCalmRun(t *testing.T) {
 	eachStory(t, *everyCalls, func(s story, calm *worker, found *tally) {
-		if !slices.ContainsFunc(s.program, calm.declines) {
+		if !slices.ContainsFunc(s.program, (*move).isDeclined) {
 			return
 		}
 		allowed := s.relentedStandings()
+		branches := slices.Contains(calm.told, nothingToCancel) // Its retry may make a call that no run of the same calls has.
 		for _, f := range calm.ways {
 			w := s.begin()
 			s.failAt(w, f)
 			w.relents = func(*move) bool { return true }
 			_, last := s.retry(w)
-			if o := judgeTruth(last); o.class != right {
+			if o := judgeTruth(last); o.class != right || branches {
 				found.add(o, w)
 			} else {
 				found.add(judgeAmong(last, allowed), w)
@@ -60,23 +78,27 @@ func TestExhaustiveRetryAfterAProviderRelentsEndsAsSomeCalmRun(t *testing.T) {
 	})
 }
 
-// Another step makes any one call, and finishes. The step must end as a run could have in which that call came between two of its own.
+// Another step makes any one call, and finishes. The step must end as a run could have in which that call came before, between or after its own.
 // The programs have one call fewer than in the other tests.
 func TestExhaustiveRetryAfterARivalEndsAsSomeCalmRun(t *testing.T) {
 	eachStory(t, *everyCalls-1, func(s story, calm *worker, found *tally) {
 		for _, rival := range salePrograms(1) {
 			var allowed standings
 			for at := range len(s.program) + 1 {
-				a := &worker{world: s.begin(), between: func(a *worker) {
+				a := &worker{world: s.begin(), heeds: true, between: func(a *worker) {
 					if a.at == at {
 						a.attempt("rival", rival, failure{})
 					}
 				}}
 				allowed = append(allowed, a.run("s", s.program).standing())
 			}
-			rivalFirst := s.begin()
-			rivalFirst.attempt("rival", rival, failure{})
-			allowed = append(allowed, s.failAt(rivalFirst, failure{}).standing(), calm.standing()) // The rival may be refused.
+			replacing := *rival[0] // A half-done replacement may have freed the slot for it.
+			replacing.ifDiffers = v1.IfDiffers_IF_DIFFERS_REPLACE
+			for _, first := range []*move{rival[0], &replacing} {
+				allowed = append(allowed, s.failAt(s.begin().attempt("rival", []*move{first}, failure{}).world, failure{}).standing())
+			}
+			rivalLast := s.failAt(s.begin(), failure{}).attempt("rival", rival, failure{})
+			allowed = append(allowed, rivalLast.standing(), calm.standing()) // The rival may be refused.
 			for _, f := range calm.ways {
 				w := s.begin()
 				s.failAt(w, f)

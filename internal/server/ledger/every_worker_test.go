@@ -33,6 +33,8 @@ type answer struct {
 	amount int64
 }
 
+var nothingToCancel = answer{word: "has nothing to cancel"}
+
 func (a answer) String() string {
 	return a.word + when(a.what != "", " %s", a.what) + when(a.amount != 0, " %d", a.amount)
 }
@@ -47,6 +49,8 @@ type worker struct {
 	// With strict it catches DRIFT too, and tells its Finish how each call has ended. Otherwise it allows calls to stay undone.
 	strict   bool
 	outcomes []*v1.CallOutcome
+	heeds    bool // Told as STALE of another's change, it asks again with that view.
+	seen     string
 	between  func(*worker) // It runs before each call and the Finish, and may be nil.
 
 	ended        ending
@@ -147,7 +151,7 @@ func (a *worker) perform(m *move) {
 func (a *worker) cancel(m *move) answer {
 	token := a.believes[m.slot()]
 	if token == "" {
-		return answer{word: "has nothing to cancel"}
+		return nothingToCancel
 	}
 	r := &v1.ResolveRequest{Attempt: a.ref, Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL, Seq: a.nextSeq(), Rollback: m.rollback}
 	result := a.ask(r)
@@ -206,7 +210,7 @@ func (m *move) intent() *v1.Intent { return &v1.Intent{Kind: m.kind, Subject: m.
 func (a *worker) requestFor(m *move) *v1.ClaimRequest {
 	r := &v1.ClaimRequest{
 		Attempt: a.ref, ClaimId: strconv.FormatUint(a.nextSeq(), 10), Intent: m.intent(), Provider: "p", Request: []byte(m.what), Amount: m.amount,
-		IfDiffers: m.ifDiffers, CancelOnLoss: m.onLoss, InLoop: m.inLoop, Rollback: m.rollback, RaisesSeq: true, WorkerTimeMs: a.nowMs, StandsAlone: a.standsAlone,
+		IfDiffers: m.ifDiffers, CancelOnLoss: m.onLoss, InLoop: m.inLoop, Rollback: m.rollback, RaisesSeq: true, Seen: a.seen, WorkerTimeMs: a.nowMs, StandsAlone: a.standsAlone,
 	}
 	if m.purpose != v1.Purpose_PURPOSE_UNSPECIFIED {
 		r.Terms = &v1.Terms{Purpose: m.purpose, Currency: "usd"}
@@ -241,7 +245,10 @@ func (a *worker) claim(m *move, r *v1.ClaimRequest) (result *v1.Result) {
 			}
 			result = send()
 		}
-		if verdict(result) != "STALE" || !result.GetError().Refusal.MayPass {
+		refusal := result.GetError().GetRefusal()
+		if a.heeds && refusal.GetView() != "" {
+			a.seen, r.Seen = refusal.View, refusal.View
+		} else if verdict(result) != "STALE" || !refusal.MayPass {
 			break
 		}
 	}
