@@ -7,15 +7,17 @@ import (
 )
 
 func aBatchThatIsPricedItemByItemKeepsToItsBudget(tr *trip) {
-	_, err := tr.client.SetTask(tr.ctx, tr.task, client.TaskSettings{Budgets: map[string]int64{"trip": 500}})
+	_, err := tr.client.SetTask(tr.ctx, tr.task, client.TaskSettings{Budgets: map[string]int64{"trip": 600}})
 	must(tr, err)
-	nights := tr.nights(2)
-	nights[0].Budget, nights[1].Budget = "trip", "trip"
+	nights := tr.nights(3)
+	for i := range nights {
+		nights[i].Budget = "trip"
+	}
 	results, err := tr.begin(tr.step("hotel")).PerformAll(tr.ctx, client.Batch{Effects: nights, Call: func(ctx context.Context, items []*client.Item) error {
 		for i, item := range items {
-			_ = item.Charged([]int64{200, 900}[i]) // ReadToken has the same error.
+			_ = item.Charged([]int64{900, 200, 900}[i]) // ReadToken has the same error.
 			if receipt, err := tr.a.book(ctx, item.Grant); err != nil {
-				item.Fail(client.Declined(err))
+				item.Fail(err)
 			} else {
 				item.Done(receipt)
 			}
@@ -23,7 +25,9 @@ func aBatchThatIsPricedItemByItemKeepsToItsBudget(tr *trip) {
 		return nil
 	}})
 	must(tr, err)
-	must(tr, results[0].Err)
-	wantErr(tr, results[1].Err, client.ErrOverBudget)
+	wantErr(tr, results[0].Err, client.ErrOverBudget)
+	must(tr, results[1].Err)
+	wantErr(tr, results[2].Err, client.ErrOverBudget)
+	equal(tr, "checks", tr.a.checks, 0)
 	tr.totals("lodging:200")
 }
