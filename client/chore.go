@@ -8,6 +8,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client/internal/ready"
 )
 
 // duty is how a provider does one kind of chore.
@@ -105,6 +106,7 @@ func (w *worker) find(d duty, chores []*v1.Chore, ages *choreAges) []*v1.Finding
 		}
 		findings[i] = f.about(chore.Claim.GetTask(), chore.Claim.GetToken())
 		findings[i].ChoreId, findings[i].StampedInFuture = chore.Id, inFuture[i]
+		findings[i].NoCheck = d.kind == v1.ChoreKind_CHORE_KIND_CHECK && d.many == nil && (d.one == nil || ready.IsOpaque(d.one))
 		if f.Outcome == Cancelled && w.provider.CancelsAmendments {
 			findings[i].CoversAmendments = new(true)
 		}

@@ -64,6 +64,23 @@ func aNewSaleCorrectsNoRefusedRefund(tr *trip) {
 	must(tr, a.Finish(tr.ctx, nil))
 }
 
+func aRetryDoesNotRefundWhatALowerChargeLeftOut(tr *trip) {
+	hold := tr.payment(300)
+	hold.Purpose, hold.Needs = client.Hold, nil
+	refund, charge := hold, hold
+	refund.Purpose, refund.Key, refund.Amount = client.Refund, "noise", 80
+	charge.Purpose, charge.Amount, charge.IfDiffers = client.Charge, 220, client.Replace
+	tr.alone("hold", hold)
+	for range 3 {
+		a := tr.begin(tr.step("pay"))
+		_, err := a.Perform(tr.ctx, refund)
+		wantErr(tr, err, client.ErrConflict)
+		tr.perform(a, charge)
+		wantErr(tr, a.Finish(tr.ctx, nil), client.ErrUnmet)
+		tr.totals("payment:220")
+	}
+}
+
 func aCaptureMakesNoRefusedRefundOrAdditionGood(tr *trip) {
 	for _, purpose := range []client.Purpose{client.Refund, client.Add} {
 		a, hold := tr.begin(tr.step(purpose.String())), tr.a.stay(1, 4)

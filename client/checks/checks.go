@@ -59,6 +59,7 @@ func init() {
 	ready.Register(Fencing(nil), ready.Fencing)
 	ready.Register(Idempotent{}.Check, ready.Repeating)
 	ready.Register(Lookup(nil), ready.Other)
+	ready.Opaque = Opaque
 }
 
 // Lookup checks a provider that can only be searched. A miss frees the slot once the

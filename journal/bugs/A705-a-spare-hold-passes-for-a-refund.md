@@ -1,13 +1,13 @@
 # A705: a spare hold passes for a refund
 
-Status: open for a charge. It is fixed for a release.
+Status: fixed.
 
-A model tester found it on real nodes. In TypeScript and Go, a refund of 80 from a hold of 500 was CONFLICT. The step took its room's 300, let the rest go, and finished.
+A model tester found it on real nodes. In TypeScript and Go, a refund of 80 from a hold of 500 was CONFLICT. The step took its room's 300, by a capture or by a new charge, and finished.
 
-**Cause.** A release counted as giving money back, and a new sale is compared with the hold.
+**Cause.** The SDK guessed that a release, or a new sale of at most 420, had given the 80 back.
 
-**Fix.** A release corrects nothing.
+**Fix.** The guess is gone. Only a follow-up that moves money the same way, or a cancel of the sale, makes a refused refund good.
 
-**Attempt.** Comparing a new charge with what was paid bred A717, and was undone. So a charge of 300 in the hold's place still passes. Comparing it with the total of its needs was not tried.
+**Attempt.** Comparing a new charge with what was paid bred [A717](A717-a-retry-refunds-what-a-lower-charge-gave-back.md), and was undone.
 
-**Test.** "the release of a spare hold mends no refused refund" in `approvals.test.ts`. For the charge, `test/finds/new-approvals/spare_hold_passes_for_a_refund.py` shows it.
+**Test.** `aNewSaleCorrectsNoRefusedRefund` in client, and "only a refund corrects a refused refund" in `approvals.test.ts`.

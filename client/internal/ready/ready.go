@@ -34,3 +34,11 @@ func Is(check any) bool {
 
 // KindOf is Other for a check that is not a ready one.
 func KindOf(check any) Kind { return kinds[reflect.ValueOf(check).Pointer()] }
+
+// Opaque is the check of a provider that cannot be asked, once its package has been initialized.
+var Opaque any
+
+// IsOpaque reports whether check is that function.
+func IsOpaque(check any) bool {
+	return Opaque != nil && reflect.ValueOf(check).Pointer() == reflect.ValueOf(Opaque).Pointer()
+}
