@@ -153,7 +153,7 @@ var bugs = append([]bug{
 		{"ledger/attempt.go", "return s.pending == 0 && t.owesNothing(s)", "return t.owesNothing(s)"},
 	}},
 	{"no gate", []edit{
-		{"ledger/claim.go", "return v.step.unresolved > ownResolved || t.active.unresolved > resolved && !t.stepGate", "_, _ = resolved, ownResolved\nreturn false"},
+		{"ledger/claim.go", "return gate.Shut()", "_, _ = resolved, ownResolved\nreturn false"},
 	}},
 	{"slots that must match rather than overlap", []edit{
 		{"ledger/claim.go", "if len(v.others) > 0 {\n\t\treturn claimOverlaps", "if slices.ContainsFunc(v.others, func(c *claim) bool { return c.slot == v.slot }) {\nreturn claimOverlaps"},

@@ -100,6 +100,8 @@ const (
 	checkRights = "rights"
 	// The level rises before every member knows it, or never. A node goes on at a level that it does not know.
 	checkLevel = "level"
+	// A leader's rules propose a fact that package core refuses, or they crash.
+	checkCore = "core"
 	// A held ledger grants, repeats or cancels. An epoch is issued again, or an imported effect granted again. A recovery loses a
 	// revocation or a bound.
 	checkRestore = "restore"

@@ -15,7 +15,7 @@ const (
 )
 
 // record adds a fact to the history and applies it. s is the step of the attempt that it is
-// about, and c the claim that it moves.
+// about, and c the claim that it moves. It panics with a *core.Violation if the fact may not be: see Guard.
 func (x *call) record(f *fact, s *step, c *claim) {
 	if x.task.Empty() {
 		born := fact{kind: factBorn, ms: x.unixMs, number: formatVersion}
@@ -28,6 +28,9 @@ func (x *call) record(f *fact, s *step, c *claim) {
 		was = c.status
 		x.completeMove(c, &f.status)
 		x.enter(c, f)
+	}
+	if v := x.check(f, s, c); v != nil {
+		panic(v)
 	}
 	f.by = x.authorOf(f)
 	x.write(f)

@@ -178,12 +178,12 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes st
 	if s.name == DefaultImportStep {
 		x.note(0, c.at, &wire.Note{Unowned: true})
 	}
-	to := inDoubt // As after the Commit of a pending swap.
-	if !x.awaitsConfirmation(c, r.Pending) {
-		to = committed
-		x.makeWayFor(c, r.Amount)
+	var f fact
+	if exists := causeFinding + cause(v1.Outcome_OUTCOME_EXISTS); x.awaitsConfirmation(c, r.Pending) {
+		f = x.move(c, inDoubt, exists) // As after the Commit of a pending swap.
+	} else {
+		f = x.commitment(s, c, r.Amount, exists)
 	}
-	f := x.moveBy(s, c, to, causeFinding+cause(v1.Outcome_OUTCOME_EXISTS))
 	f.attempt = 0
 	inherited.giveTo(&f.status)
 	x.learn(&f, c, r.Receipt, &r.Amount)

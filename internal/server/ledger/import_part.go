@@ -130,7 +130,9 @@ func (t rulebook) cameBeforeCancellation(sale *claim, r *v1.ImportRequest) bool 
 // putOffCancellation lets a sale take one more part. That inherits the lost need, and so is cancelled in its turn.
 func (x *call) putOffCancellation(sale *claim) {
 	f := x.move(sale, committed, causeReport)
+	if sale.commitSeq == 0 { // The part shows that a step had committed it.
+		f = x.commitment(nil, sale, sale.amount, causeReport)
+	}
 	f.status.cancelledBy = 0
-	f.status.commitSeq = cmp.Or(sale.commitSeq, x.lastEffect+1) // The part shows that a step had committed it.
 	x.record(&f, nil, sale)
 }

@@ -143,8 +143,7 @@ func (x *call) recordObserved(r *v1.ImportRequest, k token, v *claimVerdict, sta
 			f.status.flags |= flagUnread
 		}
 	default:
-		x.makeWayFor(c, x.totalAt(c, sent))
-		f = x.moveBy(s, c, committed, exists)
+		f = x.commitment(s, c, x.totalAt(c, sent), exists)
 		f.attempt = 0
 	}
 	inherited.giveTo(&f.status)

@@ -45,10 +45,11 @@ func oneEffect() (*Task, *step, *claim) {
 }
 
 func TestTheFolderKeepsSlotsAndBudgetsTrueThroughAnyMove(t *testing.T) {
-	for to := inDoubt; to <= amended; to++ { // The rules would allow few of these.
+	for to := inDoubt; to <= amended; to++ { // The core would allow few of these.
 		task, _, c := oneEffect()
-		x := task.callAt(2000)
-		x.record(&fact{kind: factMoved, claim: c.at, cause: causeNoted, status: status{state: to, amount: 70}}, nil, c)
+		moved := fact{kind: factMoved, claim: c.at, cause: causeNoted, status: status{state: to, amount: 70}}
+		task.write(&moved)
+		task.folder().fold(&moved, nil, c, nil)
 		holders := task.holders(&slot{kind: "room", spanned: true, from: 2, to: 9})
 		reserved := task.budgets.Open("card").Reserved.Shown()
 		if len(holders) != count(to.holds()) || reserved != 70*int64(count(to.holds())) || task.active.unresolved != count(to.unresolved()) {

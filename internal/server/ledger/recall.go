@@ -16,6 +16,7 @@ type recalled struct {
 	newer, older generation
 	sinceMs      int64 // When the newer began.
 	judging      bool  // A command is being applied, or tested.
+	notArchived  slot  // The last in which that command has found no archived holder.
 }
 
 // A generation ends when it is this large or this old.

@@ -20,6 +20,8 @@ type wakefulness struct {
 	listedFor        *Task // Nil unless it is among the Env's awake tasks.
 	listedMs, usedMs int64
 	inCall           bool
+	// staleArchive says that the store has an archive which this state was not built from. See takeBack.
+	staleArchive bool
 }
 
 // awakeTasks are those of an Env that could rest, in the order in which they were listed. A call does not
@@ -63,7 +65,7 @@ func (t *Task) leave() {
 	awake := &t.env.awake
 	t.archivist().copyNames()
 	t.env.chunks.Release()
-	t.env.recalled.judging, t.env.written, t.env.joined = false, writtenFact{}, joinedView{}
+	t.env.recalled.judging, t.env.recalled.notArchived, t.env.written, t.env.joined = false, slot{}, writtenFact{}, joinedView{}
 	t.inCall, t.usedMs = false, awake.nowMs
 	switch mayRest := t.mayRest(); {
 	case mayRest && t.listedFor == nil:

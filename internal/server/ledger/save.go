@@ -66,5 +66,5 @@ func (t archivist) summaryDue() bool {
 		facts, size = tuning.NextSummaryFacts, t.archive.size
 	}
 	grown := int(t.history.End() - t.summarized())
-	return (t.facts >= facts || grown >= tuning.SummaryBytes) && grown >= size*tuning.SummaryRatio
+	return t.staleArchive || (t.facts >= facts || grown >= tuning.SummaryBytes) && grown >= size*tuning.SummaryRatio
 }

@@ -125,10 +125,16 @@ func (t rulebook) cancelledAfterAll(c *claim, finding *v1.Finding) bool {
 }
 
 func (x *call) findingFact(c *claim, to state, finding *v1.Finding) fact {
-	f := x.move(c, to, causeFinding+cause(finding.Outcome))
-	f.payload, f.manual, f.actor, f.note = finding.Receipt, finding.Manual, x.actor, finding.Note
-	x.rememberFinding(&f, c, finding)
+	f := x.move(c, to, causeOf(finding))
+	x.giveFinding(&f, c, finding)
 	return f
+}
+
+func causeOf(finding *v1.Finding) cause { return causeFinding + cause(finding.Outcome) }
+
+func (x *call) giveFinding(f *fact, c *claim, finding *v1.Finding) {
+	f.payload, f.manual, f.actor, f.note = finding.Receipt, finding.Manual, x.actor, finding.Note
+	x.rememberFinding(f, c, finding)
 }
 
 // correct replaces a receipt or an amount that was wrong. The finding names the receipt that its

@@ -26,10 +26,7 @@ func slotOf(in *v1.Intent) slot {
 	return slot{in.Kind, in.Subject, true, in.Span.From, in.Span.To}
 }
 
-func (s *slot) overlaps(o *slot) bool {
-	return s.from < o.to && o.from < s.to && s.kind == o.kind &&
-		(s.subject == o.subject || s.subject == "" || o.subject == "")
-}
+func (s *slot) overlaps(o *slot) bool { return s.core().Overlaps(o.core()) }
 
 func (s *slot) includes(o *slot) bool {
 	return s.from <= o.from && o.to <= s.to && s.kind == o.kind && s.subject == o.subject
@@ -161,7 +158,11 @@ func (t *taskState) holders(s *slot) []*claim { return t.firstHolders(s, MaxRefu
 
 // firstHolders is holders with another limit.
 func (t *taskState) firstHolders(s *slot, limit int) []*claim {
-	return t.holdersBut(s, limit, passesNone)
+	holders := t.holdersBut(s, limit, passesNone)
+	if len(holders) == 0 && t.archive != nil {
+		t.env.recalled.notArchived = *s
+	}
+	return holders
 }
 
 func passesNone(offset) bool { return false }

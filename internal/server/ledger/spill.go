@@ -78,6 +78,9 @@ type spiller struct {
 }
 
 func (t archivist) spill(w Writer) {
+	if t.staleArchive {
+		t.eraseArchive(w)
+	}
 	if t.archive == nil {
 		t.startArchive()
 	}
@@ -103,6 +106,13 @@ func (t archivist) spill(w Writer) {
 	}
 	next.size += x.put(t.familyKey(familySummary), s.code)
 	t.archive.next, t.facts = next, 0
+}
+
+func (t archivist) eraseArchive(w Writer) {
+	w.Erase(t.familyKey(0), t.familyKey(familyHeads))
+	w.Erase(t.familyKey(familyHeads+1), t.familyKey(familyChunk))
+	w.Erase(t.familyKey(familyChunk+1), t.familyKey(0xff))
+	t.staleArchive = false
 }
 
 // startArchive queues all that there is, in an order that does not depend on a map's.

@@ -3,44 +3,37 @@ package ledger
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/core"
 )
 
-// A state is a v1.ClaimState.
-type state uint8
+// A state is a core.State, and has the number of a v1.ClaimState.
+type state core.State
 
 const (
-	claimed     = state(v1.ClaimState_CLAIM_STATE_CLAIMED)
-	inDoubt     = state(v1.ClaimState_CLAIM_STATE_IN_DOUBT)
-	found       = state(v1.ClaimState_CLAIM_STATE_FOUND)
-	committed   = state(v1.ClaimState_CLAIM_STATE_COMMITTED)
-	cancelling  = state(v1.ClaimState_CLAIM_STATE_CANCELLING)
-	compensated = state(v1.ClaimState_CLAIM_STATE_COMPENSATED)
-	void        = state(v1.ClaimState_CLAIM_STATE_VOID)
-	stray       = state(v1.ClaimState_CLAIM_STATE_STRAY)
-	duplicate   = state(v1.ClaimState_CLAIM_STATE_DUPLICATE)
-	amended     = state(v1.ClaimState_CLAIM_STATE_AMENDED)
+	claimed     = state(core.Claimed)
+	inDoubt     = state(core.InDoubt)
+	found       = state(core.Found)
+	committed   = state(core.Committed)
+	cancelling  = state(core.Cancelling)
+	compensated = state(core.Compensated)
+	void        = state(core.Void)
+	stray       = state(core.Stray)
+	duplicate   = state(core.Duplicate)
+	amended     = state(core.Amended)
 )
 
-// holds reports whether a claim in this state holds its slot and its amount.
-func (s state) holds() bool { return s != void && s != compensated && s != amended }
+func (s state) holds() bool      { return core.State(s).Holds() }
+func (s state) unresolved() bool { return core.State(s).Unresolved() }
+func (s state) pending() bool    { return core.State(s).Pending() }
+func (s state) String() string   { return core.State(s).String() }
 
 // late claims turned up after they were voided, or stand although they should not.
 func (s state) late() bool { return s == stray || s == duplicate }
 
-func (s state) unresolved() bool { return s == inDoubt || s == found || s == cancelling || s == stray }
-
-// pending claims keep their steps from finishing.
-func (s state) pending() bool { return s == claimed || s.unresolved() }
-
 // open claims wait for their attempt, their provider or a person.
 func (s state) open() bool { return s.pending() || s == duplicate }
-
-func (s state) String() string {
-	return strings.TrimPrefix(v1.ClaimState_name[int32(s)], "CLAIM_STATE_")
-}
 
 // flags are what a claim remembers besides its state. They are stored. loose.go has those from bit 32 on.
 type flags uint64
@@ -234,7 +227,7 @@ func (s *step) live() bool { return s.began != 0 }
 func (s *step) done() bool { return s.result != 0 }
 
 // runs reports whether epoch is the step's live attempt. s may be nil.
-func (s *step) runs(epoch uint64) bool { return s != nil && s.live() && s.epoch == epoch }
+func (s *step) runs(epoch uint64) bool { return s != nil && s.core().Runs(epoch) }
 
 // issued reports whether epoch was ever an attempt at the step. s may be nil.
 func (s *step) issued(epoch uint64) bool { return s != nil && epoch >= 1 && epoch <= s.epoch }

@@ -16,7 +16,7 @@ import (
 
 func TestThePackageIsPure(t *testing.T) {
 	var imports []string
-	for _, dir := range []string{".", "history", "budgets"} {
+	for _, dir := range []string{".", "core", "history", "budgets"} {
 		pkg, err := build.ImportDir(dir, 0)
 		if err != nil || len(pkg.Imports) == 0 {
 			t.Fatal(pkg.Imports, err)

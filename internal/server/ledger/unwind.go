@@ -36,10 +36,7 @@ func (x *call) adoptWhatStays() {
 		if x.closure.cancel && !x.staysForNow(c) {
 			continue
 		}
-		x.makeWayFor(c, c.amount)
-		f := x.move(c, committed, causeClosed)
-		f.status.commitSeq = x.lastEffect + 1
-		x.record(&f, nil, c)
+		x.record(new(x.commitment(nil, c, c.amount, causeClosed)), nil, c)
 		if x.closure.cancel {
 			x.listIfItMatters(c)
 		}

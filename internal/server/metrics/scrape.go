@@ -44,6 +44,7 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	}
 	counter("elections_won_total", "Times that a replica here began to lead, hand-overs included.", s.Elections)
 	counter("lease_expiries_total", "Leases that ran out at a leader here.", s.LeaseExpiries)
+	counter("rule_faults_total", "Requests that a leader here refused over a bug in the ledger's own rules.", s.RuleFaults)
 	counter("late_effects_total", "Effects that turned up at a leader here after their claims were voided.", s.LateEffects)
 	counter("attempts_shed_total", "Begin and SetTask requests that a leader here shed under overload.", s.Shed)
 

@@ -56,6 +56,8 @@ func (h partitionHost) LeaseExpired() { h.s.counts.LeaseExpiries++ }
 
 func (h partitionHost) EffectCameLate() { h.s.counts.LateEffects++ }
 
+func (h partitionHost) RuleFailed() { h.s.counts.RuleFaults++ }
+
 // Vitals describes the shard from its memory.
 func (s *Shard) Vitals() *tally.Vitals {
 	v := &tally.Vitals{Counts: s.counts, Providers: map[chores.Provider]tally.Backlog{}}

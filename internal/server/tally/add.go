@@ -29,6 +29,7 @@ func (c *Counts) add(other *Counts) {
 	}
 	c.Elections += other.Elections
 	c.LeaseExpiries += other.LeaseExpiries
+	c.RuleFaults += other.RuleFaults
 	c.LateEffects += other.LateEffects
 	c.Shed += other.Shed
 	c.Accounts.add(&other.Accounts)

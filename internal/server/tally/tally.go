@@ -57,7 +57,7 @@ type Counts struct {
 	Operations                     Operations
 	Latency                        [len(Methods)]Histogram
 	Elections, LeaseExpiries, Shed uint64
-	LateEffects                    uint64
+	LateEffects, RuleFaults        uint64
 	Accounts                       AccountCounts
 }
 

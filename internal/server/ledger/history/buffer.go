@@ -89,6 +89,18 @@ func (h *Buffer) Append(head, payload []byte, mostBlockBytes int) {
 	h.end = b.End()
 }
 
+// Truncate drops the facts from an offset on, none of which may have been saved. Their bytes are not reused.
+func (h *Buffer) Truncate(at Offset) {
+	h.blocks, h.end, h.resident = slices.DeleteFunc(h.blocks, func(b Block) bool { return b.At >= at }), at, 0
+	for i := range h.blocks {
+		b := &h.blocks[i]
+		if b.End() >= at {
+			b.Data = slices.Clip(b.Data[:at-b.At])
+		}
+		h.resident += cap(b.Data)
+	}
+}
+
 // JoinAsItGrows has a short history copied to one larger block whenever it needs more room. That makes more garbage
 // than another block would, and less for the collector to mark. So it is for histories that stay in memory for long.
 func (h *Buffer) JoinAsItGrows() { h.joins = true }
