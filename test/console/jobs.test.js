@@ -67,7 +67,7 @@ test("a trip is found from a token and from part of its name, and its totals are
   await sees(page, `${charged("ritz", "avenida", "cards", "bank")} of 200,000 eur spent, 1,200 pending`);
   await sees(page, "Has lost lodging from 2030-05-03 to 2030-05-06 at ritz");
   await sees(page.locator(".standing"), "avenida-77");
-  assert.match((await rowsOf(page, "cancelled")).join(), new RegExp(`^lodging from 2030-05-03 to 2030-05-06 ${ritz} COMPENSATED ritz 45,000 2,500 ritz-77 [-\\d :]+UTC$`));
+  assert.match((await rowsOf(page, "cancelled")).join(), new RegExp(`^lodging from 2030-05-03 to 2030-05-06 ${ritz} COMPENSATED ritz 45,000 eur 2,500 ritz-77 [-\\d :]+UTC$`));
   await shoot(page, "trip");
 
   const small = await open(t, taskHash(task), phone);
