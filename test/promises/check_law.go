@@ -65,7 +65,7 @@ func askedToChange(e event) (token string) {
 	if e.Request.Resolution == cancel {
 		return e.Request.Token
 	}
-	return e.Request.Follows.Token
+	return cmp.Or(e.Request.Follows.Token, e.Request.Terms.Of)
 }
 
 // checkRefusals demands a cause for each STALE and UNDONE, since a traveller simply tries again after them.

@@ -15,12 +15,7 @@ import (
 const (
 	leaseEnds   = "LeaseEnds"
 	historyEnds = "HistoryEnds"
-	levelIsOld  = "LevelIsOld"
-	levelRises  = "LevelRises"
 )
-
-// strictLevel has changed two rules of the model.
-const strictLevel = 6
 
 // searchLimit bounds the time, and so the memory, for one task. Most take a millisecond.
 const searchLimit = 20 * time.Second
@@ -84,10 +79,6 @@ func operations(events []event, byToken map[string]claim) (ops []porcupine.Opera
 		if copies[key]++; copies[key] <= max(1, timesEffective[in.Method]) {
 			mayAct(in, spentBy(&in.event, events))
 		}
-	}
-	if slices.ContainsFunc(events, func(e event) bool { return e.Method == "Begin" && e.Outcome == ok && e.Reply.Level < strictLevel }) {
-		ops = append(ops, porcupine.Operation{Input: &input{event: event{Method: levelIsOld, Outcome: ok}, answer: describe(ok, reply{})}, Call: -2, Return: -1})
-		mayAct(input{event: event{Task: events[0].Task, Method: levelRises}}, nil)
 	}
 	asked := map[string]time.Duration{}     // When each claim or attempt was first asked for.
 	handedOut := map[string]time.Duration{} // The latest that each chore can have been.

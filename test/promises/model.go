@@ -22,15 +22,8 @@ type stepState struct {
 	live, done      bool
 	attemptID       string
 	result          string
-	reopenedAt      int  // The first epoch since it last forgot its attempt ids.
 	refusedAsUndone bool // Since it was last reopened: over a later step's effect, or at a Begin that listed its work.
 	choices         [len(decisionKeys)]choice
-}
-
-// A step that is reopened below strictLevel forgets the attempt ids from before.
-type begunAttempt struct {
-	id         string
-	reopenedAt int
 }
 
 type settings struct {
@@ -44,11 +37,10 @@ type task struct {
 	firstSettings settings
 	closure
 	steps                 [len(stepNames)]stepState
-	begun                 []begunAttempt
+	begun                 []string
 	slots                 []slot // In the order of their grants.
 	effects               []slot
 	orders, cancellations int  // How many there have been.
-	oldLevel              bool // It began below strictLevel, and the cluster may yet be upgraded.
 	over                  bool // The history has ended: requests that never took effect are placed here.
 
 	latest time.Duration // The last sending of an answered request so far. It only guides the search.
@@ -61,7 +53,7 @@ func (t *task) clone() *task {
 }
 
 func (t *task) equal(u *task) bool {
-	return t.settings == u.settings && t.firstSettings == u.firstSettings && t.closure == u.closure && t.steps == u.steps && t.cancellations == u.cancellations && t.over == u.over && t.oldLevel == u.oldLevel &&
+	return t.settings == u.settings && t.firstSettings == u.firstSettings && t.closure == u.closure && t.steps == u.steps && t.cancellations == u.cancellations && t.over == u.over &&
 		slices.Equal(t.begun, u.begun) && slices.Equal(t.slots, u.slots) && slices.Equal(t.effects, u.effects)
 }
 
@@ -94,9 +86,6 @@ func (t *task) judge(in *input) (string, reply) {
 		return t.close(req), reply{}
 	case "Begin":
 		return t.begin(req)
-	case levelIsOld, levelRises:
-		t.oldLevel = in.Method == levelIsOld
-		return ok, reply{}
 	case leaseEnds:
 		// A reopened step may grant an old id again, with a lease of its own. The epoch is 0 if no answer told it.
 		if s := t.step(req.Step); s.live && s.attemptID == req.AttemptID && cmp.Or(req.Attempt.Epoch, s.epoch) == s.epoch {
@@ -158,7 +147,7 @@ func (t *task) begin(req request) (string, reply) {
 	case s.done:
 		return ok, reply{Done: true, Result: []byte(s.result)}
 	case s.live && s.attemptID == req.AttemptID:
-	case slices.Contains(t.begun, begunAttempt{req.AttemptID, s.reopenedAt}), req.Rank != 0 && req.Rank < s.rank:
+	case slices.Contains(t.begun, req.AttemptID), req.Rank != 0 && req.Rank < s.rank:
 		return "FENCED", reply{}
 	case s.live && !req.Takeover:
 		return "BUSY", reply{}
@@ -167,7 +156,7 @@ func (t *task) begin(req request) (string, reply) {
 			return outcome, reply{}
 		}
 		s.epoch, s.live, s.attemptID, s.rank = s.epoch+1, true, req.AttemptID, max(s.rank, req.Rank)
-		t.begun = append(t.begun, begunAttempt{req.AttemptID, s.reopenedAt})
+		t.begun = append(t.begun, req.AttemptID)
 	}
 	r := reply{Attempt: attempt{req.Task, req.Step, s.epoch}}
 	for i, c := range s.choices {
@@ -208,9 +197,7 @@ func (t *task) admit(req request) string {
 
 func (t *task) reopen(step string) {
 	s := t.step(step)
-	if *s = (stepState{epoch: s.epoch, reopenedAt: s.reopenedAt}); t.oldLevel {
-		s.reopenedAt = s.epoch + 1
-	}
+	*s = stepState{epoch: s.epoch}
 	for i, c := range t.slots {
 		if c.owner.Step == step {
 			t.slots[i].leftBehind = !c.holds()

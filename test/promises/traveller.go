@@ -150,8 +150,12 @@ func (t *traveller) unique(kind string) intent {
 
 func (t *traveller) claimOf(wanted intent) request {
 	t.serial++
+	money := terms{Purpose: "PURPOSE_BOOK", Currency: "usd"}
+	if wanted.Kind == "payment" {
+		money.Purpose = "PURPOSE_CHARGE"
+	}
 	return request{
-		Attempt: t.me, ClaimID: fmt.Sprint(t.serial), Intent: wanted, Provider: t.vendor.name, WaitMs: pick(t.rng, 0, 300),
+		Attempt: t.me, ClaimID: fmt.Sprint(t.serial), Intent: wanted, Provider: t.vendor.name, WaitMs: pick(t.rng, 0, 300), Terms: money,
 		Request: fmt.Appendf(nil, "call %x", t.rng.Uint64()), Budget: budgetName, Amount: 20 + t.rng.IntN(60),
 	}
 }
@@ -159,8 +163,14 @@ func (t *traveller) claimOf(wanted intent) request {
 func (t *traveller) follow(ctx context.Context, base claim, how string) {
 	req := t.claimOf(base.Intent)
 	req.Follows = follows{Token: base.Token, How: how}
-	if how == replace {
+	switch {
+	case how == replace:
 		req.Follows.Seq, req.WaitMs = t.serial, 300
+	case how == amend && base.Intent.Kind == "payment": // A charge comes to its new total by an addition.
+		req.Follows, req.Amount = follows{}, req.Amount-base.Amount
+		req.Terms = terms{Purpose: "PURPOSE_ADD", Key: string(req.Request), Of: base.Token}
+	case how == amend:
+		req.Terms = terms{}
 	}
 	t.obtain(ctx, req)
 }

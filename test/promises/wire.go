@@ -115,11 +115,19 @@ type request struct {
 	Needs           []need         `json:"needs,omitempty"`
 	CancelOnLoss    bool           `json:"cancelOnLoss,omitempty"`
 	Follows         follows        `json:"follows,omitzero"`
+	Terms           terms          `json:"terms,omitzero"`
 	Rebase          rebase         `json:"rebase,omitzero"`
 	Claims          []request      `json:"claims,omitempty"`
 	Pending         bool           `json:"pending,omitempty"`
 	Outcome         string         `json:"outcome,omitempty"`
 	HeedsSearchOnly bool           `json:"heedsSearchOnly,omitempty"`
+}
+
+type terms struct {
+	Purpose  string `json:"purpose,omitempty"`
+	Currency string `json:"currency,omitempty"`
+	Key      string `json:"key,omitempty"`
+	Of       string `json:"of,omitempty"`
 }
 
 type claim struct {
@@ -167,7 +175,6 @@ type chore struct {
 }
 
 type reply struct {
-	Level           int               `json:"level,omitempty"`
 	Attempt         attempt           `json:"attempt,omitzero"`
 	Done            bool              `json:"done,omitempty"`
 	Result          []byte            `json:"result,omitempty"`
