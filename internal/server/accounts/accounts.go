@@ -56,6 +56,8 @@ type Host interface {
 	Send(to uint32, mail *wire.AccountMail, done func(*wire.AccountMailReply))
 	// ReadAccount is answered like Send, and also during a hold. The account is nil if nobody has set it.
 	ReadAccount(namespace, name string, done func(account *v1.Account, answered bool))
+	// KeepStarts has them added to an account's settings, if the cluster's level allows that. PeriodsBegan then hears of them.
+	KeepStarts(namespace, name string, starts []*wire.PeriodStart)
 	// Fetch runs read beside the loop, and then done on it.
 	Fetch(read, done func())
 	// WantEntry has an entry judged soon, and WantCheckpoint has a checkpoint written.
@@ -97,6 +99,11 @@ func (d *Desk) PositionMoved(task ledger.Key, place ledger.Place, before, after 
 // AccountSet implements ledger.AccountListener.
 func (d *Desk) AccountSet(namespace string, settings *v1.SetAccountRequest) {
 	d.book.set(namespace, settings)
+}
+
+// PeriodsBegan implements ledger.AccountListener.
+func (d *Desk) PeriodsBegan(namespace, account string, starts []*wire.PeriodStart) {
+	d.book.fixStarts(namespace, account, starts)
 }
 
 // Receive calls ready once the records that mail needs are at hand. Mails are ready in the order of their arrival.

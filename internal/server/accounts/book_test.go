@@ -23,6 +23,7 @@ type lone struct {
 	unixMs int64
 	stored map[string][]byte
 	mail   []func()
+	starts []*wire.PeriodStart // That its one account's settings have.
 	down   bool
 	counts tally.AccountCounts
 }
@@ -72,6 +73,13 @@ func (p *lone) ReadAccount(namespace, name string, done func(*v1.Account, bool))
 		if !p.down {
 			done(p.Account(namespace, name, p.unixMs), true)
 		}
+	})
+}
+
+func (p *lone) KeepStarts(namespace, name string, starts []*wire.PeriodStart) {
+	p.mail = append(p.mail, func() {
+		p.starts = append(p.starts, starts...)
+		p.PeriodsBegan(namespace, name, starts)
 	})
 }
 

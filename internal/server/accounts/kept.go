@@ -14,6 +14,7 @@ import (
 //
 //	"p"                                      the latest recount: uint, and whether this partition has reported to it: bool
 //	"as" | namespace: text | account         its settings, a v1.SetAccountRequest
+//	"ab" | namespace: text | account: text | number of a period: int       its start, as the settings have it: int
 //	"at" | line                              told: int, unless that is 0
 //	"ah" | line                              held: int, while that differs from told
 //	"ac" | recount: 8 bytes, big-endian |    the counts, which a recount leaves behind:
@@ -31,6 +32,7 @@ import (
 const (
 	StateKey       = "p" // It heads the providers' settings, so a replica that starts reads it in the same scan.
 	settingsPrefix = "as"
+	startPrefix    = "ab"
 	toldPrefix     = "at"
 	heldPrefix     = "ah"
 	countsPrefix   = "ac"
@@ -136,6 +138,14 @@ func (k *Kept) settingsKey(namespace, account string) []byte {
 	k.key(settingsPrefix, "")
 	k.scratch.Alias(&namespace)
 	return endKey(&k.scratch, account)
+}
+
+func (k *Kept) startKey(namespace, account string, number int64) []byte {
+	k.key(startPrefix, "")
+	k.scratch.Alias(&namespace)
+	k.scratch.Alias(&account)
+	k.scratch.Int(&number)
+	return k.scratch.Buf
 }
 
 func endKey(c *codec, rest string) []byte {

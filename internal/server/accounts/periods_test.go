@@ -32,6 +32,27 @@ func TestALeaderWithOtherTimeZoneDataKeepsThePeriodsThatHaveBegun(t *testing.T) 
 	}
 }
 
+func TestACopyWithOtherTimeZoneDataKeepsThePeriodThatHasBegun(t *testing.T) {
+	midnight := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+	morning, evening := midnight+3_600_000, midnight+23*3_600_000
+	first, standby := newLone(), newLone()
+	for _, p := range []*lone{first, standby} {
+		zone := map[*lone]string{first: "Europe/Lisbon", standby: "Asia/Tokyo"}[p] // As if its data had another Lisbon.
+		p.unixMs = morning
+		p.AccountSet("", &v1.SetAccountRequest{Name: "card", Limit: 1000, Period: v1.Period_PERIOD_DAY, TimeZone: zone})
+		p.PeriodsBegan("", "card", first.starts)
+		p.Recount(1)
+		p.run(time.Second)
+		p.PositionMoved(task(1), ledger.Place{Account: "card", From: morning / ledger.QuarterMs, To: morning / ledger.QuarterMs}, 0, 900)
+		if p.run(time.Second); p.Account("", "card", evening).Used != 900 {
+			t.Errorf("in the evening, by the data of %s, the card has %v", zone, p.Account("", "card", evening))
+		}
+	}
+	if len(first.starts) != 2 || len(standby.starts) != 0 {
+		t.Errorf("the settings got the starts %v, and then %v", first.starts, standby.starts)
+	}
+}
+
 func TestAnImportHearsOfAnotherCurrencyDuringARecount(t *testing.T) {
 	p := newLone()
 	p.AccountSet("", &v1.SetAccountRequest{Name: "branch", Currency: "jpy"})

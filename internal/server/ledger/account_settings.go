@@ -36,7 +36,10 @@ func (t *taskState) lastSettings(limit int) (told []*wire.AccountFact, atMs []in
 	for at := range t.factsBeyond(0, true) {
 		var f fact
 		t.read(at, &f)
-		if told, atMs = append(told, decodeAccountFact(&f)), append(atMs, t.bornMs+f.ms); len(told) == limit {
+		if one := decodeAccountFact(&f); one.Settings != nil {
+			told, atMs = append(told, one), append(atMs, t.bornMs+f.ms)
+		}
+		if len(told) == limit {
 			break
 		}
 	}
@@ -71,6 +74,12 @@ func (x *call) setAccount(r *v1.SetAccountRequest) *v1.Result {
 	next := r.CloneVT()
 	next.Version = current.GetVersion() + 1
 	x.recordAccountFact(&wire.AccountFact{Settings: next, Actor: x.actor})
+	return x.done()
+}
+
+// keepStarts adds the starts of periods to an account's settings.
+func (x *call) keepStarts(starts []*wire.PeriodStart) *v1.Result {
+	x.recordAccountFact(&wire.AccountFact{Starts: starts})
 	return x.done()
 }
 

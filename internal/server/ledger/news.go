@@ -1,6 +1,9 @@
 package ledger
 
-import v1 "intentledger/api/intentledger/v1"
+import (
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
 
 // news stands in for all that listens to an Env, while a Guard runs a command. It passes on what it has heard only
 // once that command has ended well.
@@ -114,6 +117,10 @@ func (n *news) PositionMoved(task Key, place Place, before, after int64) {
 
 func (n *news) AccountSet(namespace string, settings *v1.SetAccountRequest) {
 	n.others = append(n.others, func() { n.accounts.AccountSet(namespace, settings) })
+}
+
+func (n *news) PeriodsBegan(namespace, account string, starts []*wire.PeriodStart) {
+	n.others = append(n.others, func() { n.accounts.PeriodsBegan(namespace, account, starts) })
 }
 
 func (n *news) Mentioned(_ Key, m Mention) { n.mentions = append(n.mentions, m) }

@@ -19,6 +19,8 @@ type AccountListener interface {
 	PositionMoved(task Key, place Place, before, after int64)
 	// AccountSet gives an account's new settings.
 	AccountSet(namespace string, settings *v1.SetAccountRequest)
+	// PeriodsBegan gives the starts of periods that an account's settings have gained.
+	PeriodsBegan(namespace, account string, starts []*wire.PeriodStart)
 }
 
 // positions are what a task holds at accounts: its claims' counts, their fees, and its reserves. A tombstone keeps them.
@@ -130,7 +132,11 @@ func (t folder) tellAccounts(f *fact) {
 		return
 	}
 	if namespace, isAccount := namespaceOfAccount(t.key); isAccount {
-		listener.AccountSet(namespace, decodeAccountFact(f).Settings)
+		if told := decodeAccountFact(f); told.Settings != nil {
+			listener.AccountSet(namespace, told.Settings)
+		} else {
+			listener.PeriodsBegan(namespace, t.key.Name, told.Starts)
+		}
 		return
 	}
 	for _, p := range t.positions.moved {

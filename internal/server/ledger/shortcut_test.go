@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
 )
 
 // positionLog is an AccountListener.
@@ -17,6 +18,8 @@ func (l *positionLog) PositionMoved(_ ledger.Key, place ledger.Place, before, af
 }
 
 func (*positionLog) AccountSet(string, *v1.SetAccountRequest) {}
+
+func (*positionLog) PeriodsBegan(string, string, []*wire.PeriodStart) {}
 
 func TestATaskThatRestsBetweenCallsTellsItsAccountsTheSame(t *testing.T) {
 	t.Parallel()

@@ -65,6 +65,13 @@ func (d *accountDesk) ReadAccount(namespace, name string, done func(*v1.Account,
 	})
 }
 
+func (d *accountDesk) KeepStarts(namespace, name string, starts []*wire.PeriodStart) {
+	if d.p.tasks.Env.Level >= wire.StatedLevel {
+		task := ledger.SettingsTask(namespace, name)
+		d.p.propose(call.For(wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: task.Name}, Starts: starts})))
+	}
+}
+
 func (d *accountDesk) Fetch(read, done func()) {
 	d.p.replica.Fetch(read, func() {
 		if !d.closed {
