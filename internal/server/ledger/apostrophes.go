@@ -153,9 +153,8 @@ func eachIntent(request any, visit func(*v1.Intent)) {
 	case *v1.CommitRequest:
 		requires = r.Requires
 	case *v1.BeginRequest:
-		if r.Claim != nil {
-			eachIntent(r.Claim, visit)
-		}
+		eachIntent(r.Claim, visit)
+		eachIntent(r.Compare, visit)
 		requires = r.Requires
 	case *v1.FinishRequest:
 		requires = r.Requires

@@ -339,7 +339,8 @@ func (x *call) tellSilentCharges(booking *claim, was *status) {
 	}
 }
 
-// silentChargesFor returns the first charges that state no needs, and were made or kept after a booking. If some are for
+// silentChargesFor returns the first charges that state no needs, and were made or kept after a booking, or paid for it in advance.
+// If some are for
 // the booking's subject, or for none, those of other subjects are left out.
 func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
 	if t.isPayment(booking) || booking.provider == shadowProvider {
@@ -347,7 +348,7 @@ func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
 	}
 	silent := func(c *claim) bool { return !t.hasNeeds(c) && t.isPayment(c) }
 	unrelated := func(c *claim) bool {
-		return !silent(c) || c.state.late() || t.graph.basisOf(c.at).since < t.graph.original(booking.at)
+		return !silent(c) || c.state.late() || t.graph.basisOf(c.at).since < t.graph.original(booking.at) && !t.paidInAdvance(c, booking)
 	}
 	for _, kind := range t.chargeKinds() {
 		scope := slot{kind: kind, subject: booking.heldSlot().subject}.atAnyTime()
@@ -365,6 +366,13 @@ func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
 		charges = append(charges, slices.DeleteFunc(near, unrelated)...)
 	}
 	return charges
+}
+
+// paidInAdvance reports whether a step made a charge when nothing stood that it could be for, and then a booking.
+// A hold leaves it to its capture to say what it is for.
+func (t rulebook) paidInAdvance(payment, booking *claim) bool {
+	first := t.firstPart(payment)
+	return first.purpose() == purposeCharge && first.commitSeq == 1 && first.stepName == t.firstPart(booking).stepName
 }
 
 // maxChargeKinds bounds the searches that follow the change of a booking.

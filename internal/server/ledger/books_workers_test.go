@@ -30,13 +30,13 @@ type moneyWorker struct {
 
 func (trip *moneyTrip) planJobs() {
 	pay := func(price int) []string {
-		charge, hold := fmt.Sprintf("payment for=charge amount=%d needs=@room", price), fmt.Sprintf("payment for=hold amount=%d needs=@room", price+200)
+		charge, hold := fmt.Sprintf("payment for=charge amount=%d needs=@room priced", price), fmt.Sprintf("payment for=hold amount=%d needs=@room", price+200)
 		differs := []string{" if=replace", " if=swap"}[trip.IntN(2)]
 		return [][]string{
 			{charge + differs},
-			{hold + differs, fmt.Sprintf("payment for=capture amount=%d rest", price)},
-			{hold + differs, fmt.Sprintf("payment for=capture amount=%d", price), "payment for=release"},
-			{hold + differs, fmt.Sprintf("payment for=capture amount=%d", price)},
+			{hold + differs, fmt.Sprintf("payment for=capture needs=@room priced amount=%d rest", price)},
+			{hold + differs, fmt.Sprintf("payment for=capture needs=@room priced amount=%d", price), "payment for=release"},
+			{hold + differs, fmt.Sprintf("payment for=capture needs=@room priced amount=%d", price)},
 		}[trip.IntN(4)]
 	}
 	stay := func(price int) []string {

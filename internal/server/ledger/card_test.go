@@ -27,12 +27,14 @@ type cardTrip struct {
 
 func newCardTrip(t *testing.T) *cardTrip {
 	trip := &cardTrip{script: newScript(newReplica(t, eager)), nights: map[string]int64{}}
-	trip.startMs = trip.nowMs
+	trip.startMs, trip.currency = trip.nowMs, "usd"
 	trip.env.Accounts = ledger.AccountEnv{Listener: trip, Rules: func(string) []*v1.AccountRule { return trip.rules }}
 	return trip
 }
 
 func (*cardTrip) AccountSet(string, *v1.SetAccountRequest) {}
+
+func (*cardTrip) PeriodsBegan(string, string, []*wire.PeriodStart) {}
 
 func (trip *cardTrip) dayOf(place ledger.Place) int64 {
 	return (place.From*ledger.QuarterMs - trip.startMs) / dayMs
@@ -243,7 +245,7 @@ func TestATurnPricesEachSaleOnce(t *testing.T) {
 func TestAnImportedAmendmentStaysAtItsSalesLimit(t *testing.T) {
 	t.Parallel()
 	trip := newCardTrip(t)
-	if trip.do("begin s a; claim s/1 R room amount=300 accounts=card; commit s/1 R; finish s/1; import A room amends=R cur=eur amount=380"); trip.used[0] != 380 {
+	if trip.do("begin s a; claim s/1 R room amount=300 accounts=card bare; commit s/1 R; finish s/1; import A room amends=R cur=eur amount=380"); trip.used[0] != 380 {
 		t.Errorf("the card counts %d:\n%s", trip.used[0], strings.Join(trip.log, "\n"))
 	}
 }
@@ -283,7 +285,7 @@ func TestEachLastPartOfASaleHoldsItsExclusiveSlot(t *testing.T) {
 	const moved = room + "claim s/1 M" + move + "; commit s/1 M finish; begin t a;"
 	for lines, nights := range map[string]string{
 		moved + "claim t/1 S room subject=ann span=2:5 for=book amount=400 if=keep exclusive; report M ENDED": "1:4",
-		moved + "claim t/1 N" + move + " exclusive": "2:5",
+		moved + "claim t/1 N" + move + " exclusive":                                                           "2:5",
 		room + "claim s/1 B room subject=ann span=1:4 for=add key=breakfast amount=100; fail s/1 B; finding B BARRED manual;" +
 			"claim s/1 S room subject=ann span=1:4 for=book amount=300 exclusive; report B CONFIRMED; adopt s/1 B": "1:4",
 	} {

@@ -65,7 +65,7 @@ func TestARefundComesOffOneHalfBehindManyOtherPayments(t *testing.T) {
 	for n := range 40 {
 		s.lastAnswer(fmt.Sprintf("claim s/1 T%d payment subject=t%[1]d for=charge amount=1", n))
 	}
-	const half = "claim s/1 %s payment subject=%[1]s for=charge amount=150 needs=R"
+	const half = "claim s/1 %s payment subject=%[1]s for=charge amount=150 needs=R priced"
 	first, second := s.lastAnswer(fmt.Sprintf(half, "visa")), s.lastAnswer(fmt.Sprintf(half, "amex"))
 	if !strings.Contains(first, "amount=130") || !strings.HasPrefix(second, "UNRESOLVED") {
 		t.Errorf("the halves are %s, and %s", first, second)

@@ -53,17 +53,12 @@ func TestEntriesNeverChangeAndAddUpAcrossAnUpgrade(t *testing.T) {
 	t.Parallel()
 	openings := 0
 	for seed := range uint64(66) {
-		if seed != seedOfCO1 {
-			openings += entriesAcrossAnUpgrade(t, seed)
-		}
+		openings += entriesAcrossAnUpgrade(t, seed)
 	}
 	if openings < 60 {
 		t.Errorf("only %d entries were from before the upgrade", openings)
 	}
 }
-
-// seedOfCO1 is an expected failure. See entries_known_test.go.
-const seedOfCO1 = 11
 
 func entriesAcrossAnUpgrade(t *testing.T, seed uint64) (openings int) {
 	s := storedTask(t, fmt.Sprint("careless-", seed%3), eager)
@@ -120,7 +115,6 @@ func TestOnlyAWholeListHasTotalsByKind(t *testing.T) {
 
 func TestTermsThatMakeNoSenseAreRefusedByName(t *testing.T) {
 	t.Parallel()
-	s := newScript(newReplica(t, nil))
 	for line, field := range map[string]string{
 		"claim s/1 X payment for=refund amount=1":               "terms.key",
 		"claim s/1 X payment for=charge key=k":                  "terms.key",
@@ -136,6 +130,6 @@ func TestTermsThatMakeNoSenseAreRefusedByName(t *testing.T) {
 		"report P CONFIRMED for=capture amount=1":               "terms.key",
 		"report P UNDO_FAILED for=refund key=k":                 "outcome",
 	} {
-		requireInvalid(t, wire.OpOf(s.request(strings.Fields(line))), field+" ")
+		requireInvalid(t, wire.OpOf(newScript(newReplica(t, nil)).request(strings.Fields(line))), field+" ")
 	}
 }

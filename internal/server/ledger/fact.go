@@ -5,6 +5,7 @@ import (
 
 	"intentledger/internal/server/ledger/budgets"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/wire"
 )
 
 // These are in nearly every file that stores something.
@@ -16,7 +17,20 @@ type (
 // formatVersion is in every task's first fact. Stored data must open in all later releases:
 // a kind's fields and the numbers in this file never change. A new field needs a new kind, and
 // a new kind needs a new level; see package release.
-const formatVersion = 2
+const formatVersion = statedVersion
+
+// statedVersion stores facts as version 2 does. It says that the task began at level 7 or later, so that none of its money was guessed.
+const statedVersion = 3
+
+func formatAt(level uint32) uint64 {
+	if level < wire.StatedLevel {
+		return statedVersion - 1
+	}
+	return formatVersion
+}
+
+// mayHoldGuesses reports whether the task began before level 7. Its effects cannot be given their terms afterwards.
+func (t rulebook) mayHoldGuesses() bool { return t.version < statedVersion }
 
 // A history is a series of facts. Each is
 //

@@ -18,7 +18,7 @@ const (
 // about, and c the claim that it moves. It panics with a *core.Violation if the fact may not be: see Guard.
 func (x *call) record(f *fact, s *step, c *claim) {
 	if x.task.Empty() {
-		born := fact{kind: factBorn, ms: x.unixMs, number: formatVersion}
+		born := fact{kind: factBorn, ms: x.unixMs, number: formatAt(x.env.Level)}
 		x.write(&born)
 		x.task.folder().fold(&born, nil, nil, nil)
 	}

@@ -128,7 +128,7 @@ func TestALaterFormatIsRefused(t *testing.T) {
 	r.flush()
 	_, chunk, _ := r.store.records.Min()
 	chunk[7]++ // After the kind and six bytes of time.
-	if err := readAll(r, nil); err == nil || !strings.Contains(err.Error(), "format is 3") {
+	if err := readAll(r, nil); err == nil || !strings.Contains(err.Error(), "format is 4") {
 		t.Fatal(err)
 	}
 }

@@ -33,6 +33,8 @@ func many[T any](n int, one func(i int) T) []T {
 
 func numbered(kind string, i int) *v1.Intent { return &v1.Intent{Kind: kind, Subject: fmt.Sprint(i)} }
 
+func aCharge() *v1.Terms { return &v1.Terms{Purpose: v1.Purpose_PURPOSE_CHARGE, Currency: "usd"} }
+
 func (h *heavyTrip) book(a *v1.Attempt, r *v1.ClaimRequest, receipt []byte) string {
 	h.claims++
 	r.Attempt, r.ClaimId, r.Provider, r.Seq = a, fmt.Sprint(h.claims), "p", uint64(h.claims)
@@ -94,7 +96,7 @@ func fullGroup(a *v1.Attempt, claim func(i int) *v1.ClaimRequest) *v1.ClaimAllRe
 func (h *heavyTrip) requests() map[string]any {
 	needing := func(need *v1.Need) func(int) *v1.ClaimRequest {
 		return func(i int) *v1.ClaimRequest {
-			return &v1.ClaimRequest{Intent: numbered("payment", i), Amount: 5, Needs: []*v1.Need{need.CloneVT()}}
+			return &v1.ClaimRequest{Intent: numbered("payment", i), Amount: 5, Terms: aCharge(), Needs: []*v1.Need{need.CloneVT()}}
 		}
 	}
 	oneRoom := needing(&v1.Need{Token: h.rooms[0]})
@@ -122,7 +124,7 @@ func (h *heavyTrip) requests() map[string]any {
 			if i%2 == 0 {
 				return &v1.ClaimRequest{Intent: numbered("seat", heavySeats-i-1)}
 			}
-			return &v1.ClaimRequest{Intent: numbered("payment", i), Amount: 5, Terms: &v1.Terms{Purpose: v1.Purpose_PURPOSE_CHARGE}}
+			return &v1.ClaimRequest{Intent: numbered("payment", i), Amount: 5, Terms: aCharge()}
 		}),
 		"a turn that names many spellings": fullTurn(h.payer, "", func(i int) *v1.ClaimRequest {
 			beside := many(200, func(j int) *v1.PlannedClaim {
@@ -142,7 +144,7 @@ func (h *heavyTrip) requests() map[string]any {
 			return &v1.ClaimRequest{Intent: numbered("mail", i), Decisions: many(100, func(j int) *v1.Decision { return &v1.Decision{Key: fmt.Sprint(i, j)} })}
 		}),
 		"a claim that needs a long chain many times": &v1.ClaimRequest{
-			Attempt: h.payer, ClaimId: "chain", Provider: "p", Intent: numbered("payment", 0), Dry: &v1.DryRun{},
+			Attempt: h.payer, ClaimId: "chain", Provider: "p", Intent: numbered("payment", 0), Terms: aCharge(), Dry: &v1.DryRun{},
 			Needs: many(ledger.MaxNeeds, func(int) *v1.Need { return &v1.Need{Token: firstCar} }),
 		},
 		"a finish that requires seats many times": &v1.FinishRequest{Attempt: h.payer, Requires: many(ledger.MaxRequires, func(i int) *v1.Intent {
@@ -198,7 +200,7 @@ func TestATurnMayNeedAsMuchAsItsLimitAndNoMore(t *testing.T) {
 		h.book(a, &v1.ClaimRequest{Intent: numbered("seat", i)}, nil)
 	}
 	turn := fullTurn(a, "", func(i int) *v1.ClaimRequest {
-		return &v1.ClaimRequest{Intent: numbered("payment", i), Needs: []*v1.Need{{Intent: &v1.Intent{Kind: "seat"}}}}
+		return &v1.ClaimRequest{Intent: numbered("payment", i), Terms: aCharge(), Needs: []*v1.Need{{Intent: &v1.Intent{Kind: "seat"}}}}
 	})
 	const fitting = ledger.MaxTurnNeeds / ledger.MaxNeeds
 	turn.Calls = turn.Calls[:fitting+1]

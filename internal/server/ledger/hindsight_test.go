@@ -32,7 +32,7 @@ func TestACloseLeavesEarlierEventsAsTheyWere(t *testing.T) {
 }
 
 func TestAnAccountedEventShowsItsClaimAsItWasThen(t *testing.T) {
-	r, booking := newReplica(t, nil), &v1.Terms{Purpose: v1.Purpose_PURPOSE_BOOK}
+	r, booking := newReplica(t, nil), &v1.Terms{Purpose: v1.Purpose_PURPOSE_BOOK, Currency: "usd"}
 	a := r.begin("hotel", "a").Attempt
 	room := r.claimRoom(a, "c", 300, booking)
 	r.must(&v1.CommitRequest{Attempt: a, Token: room, Pending: true})

@@ -37,7 +37,7 @@ func TestWhenAPeriodOfThirtyDaysClosesATask(t *testing.T) {
 		}
 	}
 	hold := func(r *replica) {
-		r.bookOne("s", &v1.Intent{Kind: "payment"}, &v1.Terms{Purpose: v1.Purpose_PURPOSE_HOLD})
+		r.bookOne("s", &v1.Intent{Kind: "payment"}, &v1.Terms{Purpose: v1.Purpose_PURPOSE_HOLD, Currency: "usd"})
 	}
 	exclusive := func(intent *v1.Intent) func(*replica) {
 		return func(r *replica) {

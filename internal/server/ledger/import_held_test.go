@@ -13,7 +13,7 @@ import (
 type restoredTrip struct{ *replica }
 
 func saleOf(kind string, amount int64) *v1.ClaimRequest {
-	sale := &v1.ClaimRequest{ClaimId: "1", Intent: &v1.Intent{Kind: kind}, Provider: "p", Amount: amount, Terms: &v1.Terms{Purpose: v1.Purpose_PURPOSE_BOOK}}
+	sale := &v1.ClaimRequest{ClaimId: "1", Intent: &v1.Intent{Kind: kind}, Provider: "p", Amount: amount, Terms: &v1.Terms{Purpose: v1.Purpose_PURPOSE_BOOK, Currency: "usd"}}
 	if kind == "payment" {
 		sale.Terms.Purpose, sale.Needs = v1.Purpose_PURPOSE_CHARGE, []*v1.Need{{Intent: &v1.Intent{Kind: "room"}}}
 	}

@@ -22,7 +22,7 @@ func newLostStep(t *testing.T) lostStep {
 func callOf(id, kind string, purpose v1.Purpose, amount int64) *v1.ClaimRequest {
 	return &v1.ClaimRequest{
 		ClaimId: id, Intent: &v1.Intent{Kind: kind}, Provider: "p", Amount: amount, Request: []byte(id), Spelling: 7,
-		Terms: &v1.Terms{Purpose: purpose}, IfDiffers: v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP,
+		Terms: &v1.Terms{Purpose: purpose, Currency: "usd"}, IfDiffers: v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP,
 	}
 }
 

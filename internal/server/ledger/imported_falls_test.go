@@ -25,7 +25,7 @@ func TestAnImportedReleaseDoesNotShowThatItsChargeWasKept(t *testing.T) {
 		sale := r.make("chat", goodwill)
 		r.hold()
 		r.state(room, v1.Outcome_OUTCOME_CANCELLED)
-		r.must(lineOf("upgrade", saleOf("room", 450)))
+		upgrade := r.must(lineOf("upgrade", saleOf("room", 450))).GetResolve().Claim.Token
 		release := lineOf("release", part(v1.Purpose_PURPOSE_RELEASE, 0))
 		release.Terms.Of, release.Terms.Key, release.Terms.StepKey = sale, "re_2", new("")
 		sale = r.must(release).GetResolve().Claim.Token
@@ -36,7 +36,7 @@ func TestAnImportedReleaseDoesNotShowThatItsChargeWasKept(t *testing.T) {
 		r.ask("pay anew", hold)
 		r.state(sale, v1.Outcome_OUTCOME_CANCELLED)
 		r.must(&v1.CommitRequest{Attempt: hold.Attempt, Token: r.must(hold).GetClaim().Claim.Token})
-		capture.Attempt = hold.Attempt
+		capture.Attempt, capture.PricedOn = hold.Attempt, []*v1.Priced{{Token: upgrade, Amount: 450}}
 		if got := r.run(capture); got.GetClaim().GetGranted() != granted {
 			t.Errorf("after a refund of %d the capture gets %v", refunded, got)
 		}

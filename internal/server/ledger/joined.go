@@ -1,6 +1,10 @@
 package ledger
 
-import v1 "intentledger/api/intentledger/v1"
+import (
+	"cmp"
+
+	v1 "intentledger/api/intentledger/v1"
+)
 
 // A Begin may bring the claim that would follow it, so that a step of one call takes two writes: this one, and a Commit
 // that finishes. The claim is judged by the usual rule. Unless that grants it at once, it leaves no trace, and its caller
@@ -8,13 +12,18 @@ import v1 "intentledger/api/intentledger/v1"
 
 // beginJoined is Begin, with the claim that it may bring.
 func (x *call) beginJoined(r *v1.BeginRequest) *v1.Result {
-	if r.Claim == nil {
+	if refusal, refused := x.refuseNewName(r.Step); refused {
+		return refusal
+	}
+	if r.Claim == nil && r.Compare == nil {
 		return x.beginOnTurn(r)
 	}
 	isFirst := x.findStep(r.Step) == nil
 	return x.wording(func() *v1.Result {
 		result := x.beginOnTurn(r)
-		if begun := result.GetBegin(); begun.GetAttempt() != nil {
+		if begun := result.GetBegin(); begun.GetDone() {
+			return cmp.Or(x.refuseOtherCall(r), result)
+		} else if begun != nil && r.Claim != nil {
 			begun.Claim = x.claimAtBegin(r.Claim, begun, isFirst)
 		}
 		return result
@@ -58,6 +67,15 @@ func (x *call) finishJoined(r *v1.FinishRequest) *v1.Result {
 		}
 	}
 	return x.finish(r)
+}
+
+func (c *checker) beginJoined(r *v1.BeginRequest) {
+	if c.begin(r); r.GetCompare() == nil || !c.ok() {
+		return
+	}
+	if c.call(r.Compare); !c.ok() {
+		c.problem = "compare." + c.problem
+	}
 }
 
 func (c *checker) claimAtBegin(r *v1.ClaimRequest) {

@@ -28,7 +28,8 @@ func TestABeginWithAClaimDoesWhatItsHalvesDoInTurn(t *testing.T) {
 			halves := cmd.CloneVT()
 			got := joined.Apply(cmd, joined.nowMs, true).Result
 			if begin != nil {
-				halves.GetOp().GetBegin().Claim = nil
+				half := halves.GetOp().GetBegin()
+				half.Claim, half.Compare = nil, half.Claim
 			}
 			first := apart.Apply(halves, apart.nowMs, true)
 			want := first.Result

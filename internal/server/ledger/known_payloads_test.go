@@ -34,7 +34,7 @@ func TestKnownRQ1ARequestReadsFewOfThePayloadsThatAnEarlierReleaseStored(t *test
 	payer, needs := h.begin("pay", "first").Attempt, []*v1.Need{{Intent: &v1.Intent{Kind: "scan"}}}
 	t.Log(h.forgetHeads(), "records are gone")
 	before := h.store.readBytes
-	h.must(&v1.ClaimRequest{Attempt: payer, ClaimId: "charge", Provider: "p", Intent: numbered("payment", 0), Needs: needs})
+	h.must(&v1.ClaimRequest{Attempt: payer, ClaimId: "charge", Provider: "p", Intent: numbered("payment", 0), Terms: aCharge(), Needs: needs})
 	if read := h.store.readBytes - before; read > 3*ledger.MaxListedPayloadBytes {
 		t.Errorf("a claim that needs them all reads %d MiB", read>>20)
 	}

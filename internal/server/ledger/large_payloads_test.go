@@ -35,7 +35,7 @@ func TestARequestReadsOnlyThePayloadsThatItShows(t *testing.T) {
 	}
 	within("a load", func() { h.reopen() })
 	within("a claim that needs them all", func() {
-		shown := h.must(&v1.ClaimRequest{Attempt: payer, ClaimId: "charge", Provider: "p", Intent: numbered("payment", 0), Needs: needs}).GetClaim().Needs
+		shown := h.must(&v1.ClaimRequest{Attempt: payer, ClaimId: "charge", Provider: "p", Intent: numbered("payment", 0), Terms: aCharge(), Needs: needs}).GetClaim().Needs
 		if len(shown) != len(scans) || shown[0].PayloadsLeftOut {
 			t.Fatalf("it is shown %d needs", len(shown))
 		}

@@ -169,7 +169,10 @@ func (t rulebook) settledByHand(c *claim, finding *v1.Finding) (state, flags) {
 			return c.state, c.flags &^ statedByExists(c, finding)
 		case !stands && ends.has(flagContradicted):
 			// Its slot may have been filled since, so it is cancelled like any effect that turns up late.
-			return stray, c.flags&^(ends|flagEnded) | flagEndListed | flagOverruled
+			if !isFollowUp(c.purpose()) || !c.failed() { // A part that has failed stays out of its sale's totals.
+				ends |= flagEnded
+			}
+			return stray, c.flags&^ends | flagEndListed | flagOverruled
 		}
 	}
 	return c.state, c.flags

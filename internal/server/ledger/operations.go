@@ -13,7 +13,7 @@ import (
 // this order, so the busiest come first.
 var operations = [...]Operation{
 	describe(Operation{Name: "Begin", Priority: NewWork, Access: Writes, Home: AtTask},
-		rules[*v1.BeginRequest]{check: (*checker).begin, apply: (*call).beginJoined, blocked: rulebook.beginWaits}),
+		rules[*v1.BeginRequest]{check: (*checker).beginJoined, apply: (*call).beginJoined, blocked: rulebook.beginWaits}),
 	describe(Operation{Name: "Claim", Priority: Ongoing, Access: Writes, Home: AtTask},
 		rules[*v1.ClaimRequest]{check: (*checker).claim, apply: claimInTurn.apply, blocked: claimInTurn.blocked}),
 	describe(Operation{Name: "Commit", Priority: Urgent, Access: Writes, Home: AtTask},

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/release"
 )
 
 func TestALaterAmountLeavesThePastOfARefundAsItWas(t *testing.T) {
 	s := newScript(newReplica(t, nil))
+	s.env.Level = release.LowestServed // No later one lets a charge be amended.
 	for line := range strings.Lines(`begin book a
 		claim book/1 H hotel request=harbour amount=300
 		commit book/1 H

@@ -37,6 +37,12 @@ func (t rulebook) ruleOnMoney(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 		}
 		currency = cmp.Or(currency, planned.Currency)
 	}
+	if ruling := t.ruleOnStatement(r, currency, v); ruling != claimGranted {
+		return ruling
+	}
+	if ruling := t.ruleOnPrices(r, t.pricesOf(v.needs), v); ruling != claimGranted {
+		return ruling
+	}
 	if v.stated != nil { // It is a follow-up.
 		v.stated.currency = currency
 		return t.ruleOnSumOfNeeds(v.stated.asked, currency, v)
@@ -85,7 +91,7 @@ func (t rulebook) ruleOnAmendedMoney(r *v1.ClaimRequest, v *claimVerdict) claimR
 	if why := t.whyNotAmend(v.base, r.Terms); why != "" {
 		return v.misstated(v1.Reason_REASON_CONFLICT, []*claim{v.base}, "%s", why)
 	}
-	if part := t.equalRefund(r, v); part != nil {
+	if part := t.equalRefund(r, v); part != nil && !t.wantsMoneyStated() {
 		return v.misstated(v1.Reason_REASON_CONFLICT, []*claim{part}, "step %s has made this very refund, so it is not made again; "+
 			"if this is another, state its purpose and give it a key of its own", part.stepName)
 	}

@@ -143,7 +143,13 @@ func (a *agency) take(call string, price int64) {
 	rate := rates[a.currency]
 	var result *v1.Result
 	if !a.nets {
-		if result = a.call("%s amount=%d", call, price*rate); result.GetError() != nil {
+		if result = a.call("%s amount=%d", call, price*rate); strings.Contains(result.GetError().GetMessage(), "amount is fixed") {
+			a.seen["advised to price"]++
+			if result = a.call("%s%s amount=%d priced", call, a.needs(), price*rate); result.GetClaim().GetClaim().GetPart().GetAmount() == price*rate {
+				a.refused = "price it, although nothing comes off"
+			}
+		}
+		if result.GetError() != nil {
 			a.seen["advised net"]++
 			if a.nets = true; !a.ambiguous {
 				a.refused = "set net"

@@ -101,6 +101,8 @@ func (m *meter) amendAll(rooms, times int, receipt []byte) {
 			claim.Amount = int64(1 + turn)
 			if turn > 0 {
 				claim.Follows = &v1.Follows{Token: tokens[room], How: v1.Succession_SUCCESSION_AMEND}
+			} else {
+				claim.Terms = &v1.Terms{Purpose: v1.Purpose_PURPOSE_BOOK, Currency: "usd"}
 			}
 			granted := m.expect(claim, "granted").GetClaim().Claim
 			if len(granted.Amended) != turn {

@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -11,6 +13,9 @@ import (
 // The scenarios' words for money:
 //
 //	claim, import, report ... [for=PURPOSE cur=CURRENCY key= of=ID rest net]
+//	claim ... [priced]     is priced on the effects that its needs name now
+//	claim ... [bare]       states only what its line does; see stateMoney
+//	begin ... + ID KIND [as claim] [compare]
 //	report ... [as=ID]     names the part that a report with terms records
 //	finding ... [mark=]    the mark in the id of its chore
 //	set ... [cur=CURRENCY]  of every budget
@@ -20,6 +25,12 @@ import (
 //	raise-level            from 6 to 7
 func (s *script) addMoneyFields(w words, request any) any {
 	switch r := request.(type) {
+	case *v1.BeginRequest:
+		if i := slices.Index(w, "+"); i >= 0 {
+			if r.Claim = s.claimRequest(append(words{"claim", "none/0"}, w[i+1:]...)); w.has("compare") {
+				r.Claim, r.Compare = nil, r.Claim
+			}
+		}
 	case *v1.ImportRequest:
 		r.Terms = s.terms(w)
 	case *v1.ReportRequest:
@@ -29,7 +40,7 @@ func (s *script) addMoneyFields(w words, request any) any {
 	case *v1.SetTaskRequest:
 		for name := range r.Budgets {
 			if currency := w.text("cur"); currency != "" {
-				r.Currencies = map[string]string{name: currency}
+				r.Currencies, s.currency = map[string]string{name: currency}, currency
 			}
 		}
 	}
@@ -40,6 +51,7 @@ func (s *script) terms(w words) *v1.Terms {
 	if w.text("for")+w.text("cur") == "" {
 		return nil
 	}
+	s.currency = cmp.Or(s.currency, w.text("cur"))
 	var stepKey *string
 	if w.text("step-key") != "" {
 		stepKey = new(w.text("step-key"))
@@ -48,6 +60,39 @@ func (s *script) terms(w words) *v1.Terms {
 		StepKey: stepKey,
 		Purpose: v1.Purpose(v1.Purpose_value["PURPOSE_"+strings.ToUpper(w.text("for"))]), Currency: w.text("cur"),
 		Key: w.text("key"), Of: s.token(w.text("of")), ReleasesRest: w.has("rest"), Net: w.has("net"),
+	}
+}
+
+// noCurrency is ISO's code for tests. The scenarios' output leaves it out.
+const noCurrency = "xts"
+
+var withoutNoCurrency = strings.NewReplacer(" in <data>"+noCurrency+"</data>", "", " "+noCurrency, "")
+
+// stateMoney completes a claim as level 7 asks, so that a scenario about something else can stay short.
+func (s *script) stateMoney(w words, r *v1.ClaimRequest) {
+	if s.env.Level < wire.StatedLevel || w.has("bare") {
+		return
+	}
+	if w.has("priced") {
+		look := r.CloneVT()
+		look.Dry = &v1.DryRun{NeedsOnly: true}
+		for _, need := range s.run(look).GetClaim().GetNeeds() {
+			r.PricedOn = append(r.PricedOn, &v1.Priced{Token: need.Token, Amount: need.Amount})
+		}
+	}
+	terms, hasAmount := cmp.Or(r.Terms, &v1.Terms{}), r.Amount != 0 || w.has("unpriced")
+	switch {
+	case terms.Purpose != v1.Purpose_PURPOSE_UNSPECIFIED, w.text("amends") != "":
+	case w[3] == "payment", hasAmount && len(r.Needs) > 0:
+		terms.Purpose = v1.Purpose_PURPOSE_CHARGE
+	case hasAmount:
+		terms.Purpose = v1.Purpose_PURPOSE_BOOK
+	}
+	if terms.Purpose == v1.Purpose_PURPOSE_UNSPECIFIED || terms.Purpose >= v1.Purpose_PURPOSE_CAPTURE {
+		return
+	}
+	if r.Terms = terms; terms.Currency == "" {
+		terms.Currency = cmp.Or(s.currency, noCurrency)
 	}
 }
 

@@ -93,6 +93,7 @@ type script struct {
 	tokens, ids map[string]string
 	views       map[string]string
 	lastView    string
+	currency    string // The first that a line has named.
 }
 
 func newScript(r *replica) *script {
@@ -283,6 +284,7 @@ func (s *script) claimRequest(w words) *v1.ClaimRequest {
 	r.WorkerTimeMs, r.Needs = s.nowMs-integer(w.text("lag")), s.needs(w)
 	r.Terms = s.terms(w)
 	s.addClaimRules(w, r)
+	s.stateMoney(w, r)
 	for _, id := range w.list("cancelled") {
 		r.Dry.Cancelled = append(r.Dry.Cancelled, s.token(id))
 	}
@@ -321,7 +323,9 @@ func claimRequest(w words) *v1.ClaimRequest {
 	return r
 }
 
-func (s *script) line(w words) string {
+func (s *script) line(w words) string { return withoutNoCurrency.Replace(s.answerTo(w)) }
+
+func (s *script) answerTo(w words) string {
 	if answer := s.looseLine(w) + s.moneyLine(w); answer != "" {
 		return answer
 	}

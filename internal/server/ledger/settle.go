@@ -121,7 +121,8 @@ func (t rulebook) cancelledAfterAll(c *claim, finding *v1.Finding) bool {
 	if finding.Outcome != v1.Outcome_OUTCOME_CANCELLED || !c.flags.has(flagCancelDropped) || !c.stands() && c.state != duplicate {
 		return false
 	}
-	return finding.Manual || !c.flags.has(flagUndoFailed|flagUnproven) && !t.undidOnlyPart(c, finding)
+	leftAPart := c.flags.has(flagUnproven) && c.flags.has(flagDisputed) || t.undidOnlyPart(c, finding)
+	return finding.Manual || !c.flags.has(flagUndoFailed) && !leftAPart
 }
 
 func (x *call) findingFact(c *claim, to state, finding *v1.Finding) fact {

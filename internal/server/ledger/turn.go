@@ -192,7 +192,7 @@ func (u *turn) judge(c *turnCall) {
 
 func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	r, v := c.request, &c.verdict
-	v.slot, v.unpriced = slotOf(r.Intent), c.Unpriced
+	v.slot, v.unpriced, v.inTurn = slotOf(r.Intent), c.Unpriced, c.Claim
 	if u.repeatsPlanned(r) {
 		v.plannedTwice = true // It will be handed what the first makes.
 		return
@@ -209,7 +209,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	v.ruling = u.ruleOnClaim(r, v)
 	isHanded := v.ruling == claimExists && v.repeated != nil && v.retraces == nil && !followsUp(r)
 	if isHanded && !u.losesNeededToken(r) && u.outdates(v.claim, c.Claim.Needs) {
-		*v = claimVerdict{step: v.step, slot: v.slot, unpriced: v.unpriced, losesNeed: v.losesNeed, dry: v.dry, mends: true}
+		*v = claimVerdict{step: v.step, slot: v.slot, inTurn: c.Claim, unpriced: v.unpriced, losesNeed: v.losesNeed, dry: v.dry, mends: true}
 		v.ruling = u.ruleOnClaim(r, v)
 	}
 	if v.ruling == claimUnmet && followsUp(r) && len(lost) > 0 {
@@ -234,6 +234,9 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 			total = v.atGrant.amount
 		}
 		v.ruling = u.judgeOwed(c, total)
+	}
+	if v.ruling == claimGranted {
+		v.ruling = u.judgeBookedPrices(c)
 	}
 	if v.ruling == claimGranted && u.refundsFallBefore(c) {
 		v.ruling = v.misstated(v1.Reason_REASON_CONFLICT, nil, refundsAFall)
@@ -272,7 +275,7 @@ func (u *turn) judgeNeedsOfMoved(c *turnCall) {
 	if !slices.ContainsFunc(u.dry.amended, moved) {
 		return
 	}
-	after := claimVerdict{step: u.step, slot: c.verdict.slot, unpriced: c.Unpriced, losesNeed: c.verdict.losesNeed}
+	after := claimVerdict{step: u.step, slot: c.verdict.slot, inTurn: c.Claim, unpriced: c.Unpriced, losesNeed: c.verdict.losesNeed}
 	after.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), amended: slices.DeleteFunc(slices.Clone(u.dry.amended), moved), beside: u.dry.beside, kept: u.dry.kept}
 	if after.ruling = u.ruleOnClaim(c.request, &after); after.ruling != claimGranted {
 		c.verdict = after

@@ -69,9 +69,26 @@ func (u *turn) judgeAfterPlanned(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 		if takesOver != nil {
 			call.refundsFrom, call.alsoFrom = takesOver.refundsFrom, takesOver.alsoFrom
 		}
+		if call.purpose == purposeCapture && u.ruleOnLowering(r, atGrant.details().own, v) != claimGranted {
+			return claimMisstated
+		}
 		p.add(call, atGrant)
 	}
 	return claimGranted
+}
+
+// judgeBookedPrices is ruleOnPrices for a call that needs what earlier ones book.
+func (u *turn) judgeBookedPrices(c *turnCall) claimRuling {
+	if len(c.request.Needs) == len(c.Claim.Needs) {
+		return claimGranted
+	}
+	prices := u.pricesOf(slices.DeleteFunc(u.standingFor(c.Claim.Needs), u.dry.cancels))
+	for _, other := range u.planned {
+		if v := &other.verdict; v.ruling == claimGranted && slices.ContainsFunc(c.Claim.Needs, other.meets) {
+			prices = append(prices, price{u.totalLeftBy(other) != 0, v.stated == nil || v.stated.currency == ""})
+		}
+	}
+	return u.ruleOnPrices(c.Claim, prices, &c.verdict)
 }
 
 // planWaivedRefunds is refundsForCapture for a planned sale, whose balance it adds them to.

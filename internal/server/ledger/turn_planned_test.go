@@ -11,7 +11,7 @@ import (
 func TestATurnPassesJustIfAllItsCallsCanBeMade(t *testing.T) {
 	t.Parallel()
 	call := func(kind, subject string, purpose v1.Purpose, amount int64, needs ...*v1.Need) *v1.ClaimRequest {
-		r := &v1.ClaimRequest{Provider: "p", Intent: &v1.Intent{Kind: kind, Subject: subject}, Amount: amount, Terms: &v1.Terms{Purpose: purpose}, Needs: needs}
+		r := &v1.ClaimRequest{Provider: "p", Intent: &v1.Intent{Kind: kind, Subject: subject}, Amount: amount, Terms: &v1.Terms{Purpose: purpose, Currency: "usd"}, Needs: needs}
 		if purpose == v1.Purpose_PURPOSE_BOOK {
 			r.Budget = "card"
 		} else if purpose != v1.Purpose_PURPOSE_CHARGE {

@@ -18,7 +18,7 @@ func (u *turn) judgeCarriedRefunds(c *turnCall) claimRuling {
 	old := v.base
 	if old == nil {
 		if old = u.cancelledBefore(c); old == nil {
-			return claimGranted
+			return u.judgeWaivedRefunds(c)
 		}
 		if ruling := u.ruleOnRefundsOf(old, c.request, v); ruling != claimGranted {
 			return ruling
@@ -35,8 +35,18 @@ func (u *turn) judgeCarriedRefunds(c *turnCall) claimRuling {
 	}
 	if amount := plus(c.Claim.Amount, -refunded); amount < v.atGrant.amount {
 		v.atGrant = statusOf(v.stated, saleTotals{}, amount)
+		return u.ruleOnLowering(c.Claim, amount, v)
 	}
 	return claimGranted
+}
+
+// judgeWaivedRefunds is for a charge whose bookings the turn changes, and which an earlier step's cancelled charge had paid for.
+func (u *turn) judgeWaivedRefunds(c *turnCall) claimRuling {
+	var refunded int64
+	for _, gone := range u.waivedFor(slices.DeleteFunc(u.standingFor(c.Claim.Needs), u.dry.removes), &c.verdict.slot, nil) {
+		refunded = plus(refunded, u.refundedOf(gone))
+	}
+	return u.ruleOnLowering(c.Claim, plus(c.Claim.Amount, -refunded), &c.verdict)
 }
 
 const refundsAFall = "the turn refunds a fall in price, which may be in this amount already; leave the refund out, or set net"
@@ -54,7 +64,7 @@ func (u *turn) cancelledBefore(c *turnCall) *claim {
 			return false
 		}
 		paidFor := func(booking *claim) bool { return u.hasBase(old.at, booking) }
-		return old.unfounded() || u.dry.cancelsNeedOf(u.rulebook, old) || old.totals().paid > 0 && slices.ContainsFunc(u.standingFor(c.Claim.Needs), paidFor)
+		return old.unfounded() || u.dry.cancelsNeedOf(u.rulebook, old) || slices.ContainsFunc(u.standingFor(c.Claim.Needs), paidFor)
 	})
 }
 

@@ -102,7 +102,7 @@ func (x *call) hear(f *fact, c *claim, w word) {
 
 // listIfUnfit is for an amount that may come too late to be refused, since its call has been made.
 func (x *call) listIfUnfit(f *fact, c *claim, amount int64) {
-	if x.pastItsYes(c, amount) != nil {
+	if x.pastItsYes(c, amount) != nil || x.turnsIntoCharge(c, amount) {
 		f.status.flags |= flagContradicted
 	}
 }

@@ -1,0 +1,36 @@
+package ledger
+
+import (
+	"strings"
+	"unicode/utf8"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/text/unicode/norm"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// Two file systems may spell café with one character or with two, and each spelling would name a task that pays. So a new name
+// must be in NFC. A name is never normalized: its bytes choose its partition, and a stored task would be hidden from its retry.
+
+// isComposed goes by Unicode 15.0, so that all releases agree.
+func isComposed(name string) bool {
+	return !strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf }) || mapAssigned(name, norm.NFC.String) == name
+}
+
+// refuseNewName is for a request that would make a task or a step, if there is none. step is empty if it names none.
+// A task that has another name, or is older than this rule, may go on naming its steps as it did.
+func (x *call) refuseNewName(step string) (refusal *v1.Result, refused bool) {
+	field, name := "task", x.key.Name
+	switch {
+	case x.env.Level < wire.StatedLevel, isComposed(name) && isComposed(step):
+		return nil, false
+	case !x.task.Empty() && (!isComposed(name) || x.mayHoldGuesses() || x.closure != nil || x.findStep(step) != nil):
+		return nil, false
+	case isComposed(name):
+		field, name = "step", step
+	}
+	return x.errorf(connect.CodeInvalidArgument, "%s %+q is not in Unicode's form NFC, so its other spelling would be another %s; "+
+		"no %s has this name, so send it in NFC", field, name, field, field), true
+}

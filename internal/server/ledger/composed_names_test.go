@@ -1,0 +1,55 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/wire"
+)
+
+const composed, decomposed = "caf\u00e9", "cafe\u0301"
+
+func taskNamed(t *testing.T, name string, level uint32) (r *replica, begin func(step string) *v1.Error) {
+	r = newReplica(t, nil)
+	r.env.Level, r.Task = level, ledger.New(r.env, ledger.Key{Namespace: key.Namespace, Name: name})
+	return r, func(step string) *v1.Error {
+		return r.run(&v1.BeginRequest{Task: name, Step: step, AttemptId: step + " again", Takeover: true}).GetError()
+	}
+}
+
+func TestANewNameMustBeInNFC(t *testing.T) {
+	r, begin := taskNamed(t, decomposed, wire.StatedLevel)
+	for _, err := range []*v1.Error{begin("pay"), r.run(&v1.SetTaskRequest{Task: decomposed}).GetError()} {
+		if !strings.Contains(err.GetMessage(), `task "cafe\u0301" is not in Unicode's form NFC`) || !r.Empty() {
+			t.Errorf("the task is answered %v", err)
+		}
+	}
+	_, begin = taskNamed(t, composed, wire.StatedLevel)
+	for range 2 {
+		if err := begin(decomposed); !strings.Contains(err.GetMessage(), `step "cafe\u0301"`) {
+			t.Errorf("the step is answered %v", err)
+		}
+		if err := begin(composed); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAStoredOrImportedNameGoesOn(t *testing.T) {
+	for _, name := range []string{composed, decomposed} {
+		stored, beginStored := taskNamed(t, name, wire.StatedLevel-1)
+		if err := beginStored("book"); err != nil {
+			t.Fatal(err)
+		}
+		stored.env.Level = wire.StatedLevel
+		imported, beginImported := taskNamed(t, name, wire.StatedLevel)
+		imported.must(&v1.ImportRequest{Task: name, Step: decomposed, Intent: &v1.Intent{Kind: "room"}, Provider: "p"})
+		for i, err := range []*v1.Error{beginStored(decomposed), beginImported(decomposed), imported.run(&v1.SetTaskRequest{Task: name}).GetError()} {
+			if err != nil {
+				t.Errorf("request %d of %+q: %v", i, name, err)
+			}
+		}
+	}
+}
