@@ -32,8 +32,9 @@ type guard struct {
 	claims  []*v1.ClaimRequest // What its call will claim.
 	running atomic.Bool
 	// bystander: the attempt has a yes for some call, and this guard has not asked for one.
-	bystander atomic.Bool
-	passed    []string // The names under which it has a yes. It is under questions.mu.
+	bystander  atomic.Bool
+	withoutYes atomic.Int32 // Its calls of Ask that have not returned nil.
+	passed     []string     // The names under which it has a yes. It is under questions.mu.
 }
 
 // guardKey gives the context of a Before its guard.
@@ -85,6 +86,9 @@ func (a *Attempt) approve(f *flight, before func(context.Context) error, effects
 	if cause := context.Cause(f.ctx); err == nil && errors.Is(cause, ErrEnded) {
 		return cause
 	}
+	if err == nil && g.withoutYes.Load() > 0 {
+		return invalidf("a Before has let its call go, although its Ask had no yes: return what Ask returns")
+	}
 	return err
 }
 
@@ -109,6 +113,7 @@ func Ask(ctx context.Context, key string) error {
 		return invalidf("Ask is for a Before, and takes the context that it was given; to ask about a whole step, use Pause")
 	}
 	a := g.attempt
+	g.withoutYes.Add(1)
 	paused, err := a.askAbout(ctx, g, key)
 	if paused == nil {
 		return err
@@ -128,6 +133,7 @@ func (a *Attempt) askAbout(ctx context.Context, g *guard, key string) (*Paused, 
 	if slices.Contains(q.memo.Approved, name) {
 		g.passed = append(g.passed, name)
 		g.bystander.Store(false)
+		g.withoutYes.Add(-1)
 		return nil, nil
 	}
 	approval, err := a.store(ctx, q.memo.with(name, g.claims).question(key))
