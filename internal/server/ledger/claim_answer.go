@@ -124,6 +124,8 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.refuse(v1.Reason_REASON_CONFLICT, []*claim{c}, "this claim_id was handed an effect, and %v; a new call needs a new claim_id", c)
 	case claimRefusedBefore:
 		return x.refuseLateCopy()
+	case claimOverrunsBook:
+		return x.refuseOverFullBook(s)
 	case claimMisstated:
 		return x.refuseMisstated(v)
 	case claimStoppedByAccount:

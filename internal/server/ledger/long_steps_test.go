@@ -27,7 +27,7 @@ func TestALoopOfThousandsWithHundredsOfDeclinesFinishes(t *testing.T) {
 	}
 }
 
-// A step changes its room until its book is full, and dies.
+// A step changes its room until its book is full, and gives up.
 func TestAStepIsRefusedTheChangeThatItsRetryCouldNotRepeat(t *testing.T) {
 	t.Parallel()
 	rooms := parseMoves("room book ritz 300 swap", "room book savoy 450 swap")
@@ -36,12 +36,12 @@ func TestAStepIsRefusedTheChangeThatItsRetryCouldNotRepeat(t *testing.T) {
 		program = append(program, rooms[n%2])
 	}
 	w := newWorld(t, nil)
-	first := w.attempt("s", program, failure{len(program), dies})
+	first := w.attempt("s", program, failure{})
 	if len(first.refusals) == 0 || !strings.Contains(first.refusals[0].Message, "make this change in a new step") {
 		t.Fatalf("the changes past the limit are refused with %v", first.refusals)
 	}
 	calls := len(w.calls)
-	if retry := w.attempt("s", program, failure{}); !retry.finished() || len(w.calls) != calls {
+	if retry := w.attempt("s", program[:len(first.told)], failure{}); !retry.finished() || len(w.calls) != calls {
 		t.Fatalf("the retry %s, and makes %d more calls", retry.ended, len(w.calls)-calls)
 	}
 }
