@@ -39,6 +39,7 @@ A call's name is a hash of its intent, provider, tool, request, amount and terms
   Such a thread is now `Stale`, and so is one whose checkpoint holds an unnamed answer. A step within a node notes at its release that it keeps its own answers, which tells it from one of 0.8.0. Carrying old answers over would have kept all the old code.
 - **A call that is priced from its needs had no request or amount in its name.** So its guard passed for Bob on Ann's yes. In the cases that were run, the server still refused that as Stale, but it does not hold every earlier yes to its terms. The call is now priced first, with one dry claim. One whose needs are still being booked in parallel may be asked about twice.
 - **A step that its node tried again at once was handed its own old `@task` results,** made no call, and ended in DRIFT. Its tasks now count on within one run of the node.
+- **An async guard that forgot to await `ask` let its call go.** A question now counts as open from the moment of the call.
 - **A guard no longer knows whether it will ask,** so nobody knew what to show the person. `Paused` now has the question's key.
 - **Observe-only mode stores no question,** so `ask` would have asked for ever. There the approval is the list itself. That mode leaves LangGraph's answers alone.
 - **A Temporal activity that names no approval** would have asked for ever too. It now fails as `ApprovalUnnamed`.
