@@ -27,6 +27,7 @@ func (c *Client) Perform(ctx context.Context, s Step, e Effect) ([]byte, error) 
 
 // BeginWith is Begin for a caller that will perform an effect at once, with nothing to think about first. The
 // Begin also claims it if it can, which saves that Perform a write. A claim that is not used is given back.
+// As with Perform, a step that has finished with one other call is ErrDiffers.
 func (c *Client) BeginWith(ctx context.Context, s Step, e Effect) (*Attempt, error) {
 	return c.beginStep(ctx, s, &e)
 }

@@ -1,6 +1,9 @@
 package firm
 
 import (
+	"cmp"
+	"errors"
+
 	"intentledger/client"
 	"intentledger/internal/rigs/wayfarer/report"
 )
@@ -15,5 +18,11 @@ func (a *attempt) beginOnce(step client.Step) (*client.Attempt, error) {
 	if !a.isOneCall() {
 		return a.worker.Begin(a, step)
 	}
-	return a.worker.BeginWith(a, step, a.effect(order{Want: a.wants[0]}, new(spot), new(report.Sample)))
+	sdk, err := a.worker.BeginWith(a, step, a.effect(order{Want: a.wants[0]}, new(spot), new(report.Sample)))
+	if !errors.Is(err, client.ErrDiffers) {
+		return sdk, err
+	}
+	// The step has finished with another choice than this delivery's. A plain Begin must say so.
+	sdk, plainly := a.worker.Begin(a, step)
+	return sdk, cmp.Or(plainly, err)
 }
