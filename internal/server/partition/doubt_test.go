@@ -17,7 +17,7 @@ func TestNoLimitIsAskedWhileTheClocksDisagreeOnThePeriod(t *testing.T) {
 	for _, g.doubt = range []clock.Doubt{{Ahead: tenDays}, {Behind: tenDays}} {
 		claim := g.send(&v1.ClaimRequest{
 			Attempt: g.begin(g.unique(), "pay", testLease), ClaimId: "c", Provider: "bank",
-			Intent: &v1.Intent{Kind: "payment"}, Amount: 300, Accounts: []string{"card"},
+			Intent: &v1.Intent{Kind: "room"}, Amount: 300, Accounts: []string{"card"},
 		})
 		g.until("it is answered", func() bool { return claim.replied })
 		if !strings.Contains(claim.result.GetError().GetMessage(), "clocks disagree") {

@@ -21,7 +21,7 @@ func TestLoggedSettingsOverruleAnOldDirectory(t *testing.T) {
 		command := &wire.Command{Kind: &wire.Command_LogProvider{LogProvider: &wire.Provider{Namespace: namespace, Settings: settings}}}
 		g.leader().replica.Serve(call.For(command))
 	}
-	claim := &v1.ClaimRequest{Attempt: g.begin("trip", "pay", time.Minute), ClaimId: "card", Provider: "bank", Intent: &v1.Intent{Kind: "payment"}}
+	claim := &v1.ClaimRequest{Attempt: g.begin("trip", "pay", time.Minute), ClaimId: "card", Provider: "bank", Intent: &v1.Intent{Kind: "deposit"}}
 	if grant := g.do(claim).GetClaim(); !grant.NeedsToken {
 		t.Errorf("the claim is answered %v", grant)
 	}
@@ -50,7 +50,7 @@ func TestSettingsFromAfterARecoveryOverruleAHigherVersionFromBefore(t *testing.T
 	} {
 		g.leader().replica.Serve(call.For(&wire.Command{Kind: &wire.Command_LogProvider{LogProvider: provider}}))
 	}
-	claim := &v1.ClaimRequest{Attempt: g.begin("trip", "pay", time.Minute), ClaimId: "card", Provider: "bank", Intent: &v1.Intent{Kind: "payment"}}
+	claim := &v1.ClaimRequest{Attempt: g.begin("trip", "pay", time.Minute), ClaimId: "card", Provider: "bank", Intent: &v1.Intent{Kind: "deposit"}}
 	if grant := g.do(claim).GetClaim(); !grant.NeedsToken {
 		t.Errorf("the claim is answered %v", grant)
 	}

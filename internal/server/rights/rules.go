@@ -19,8 +19,11 @@ const minAgentRetentionMs = 7 * 24 * 3_600_000
 func (j *judge) request(request any) {
 	switch r := request.(type) {
 	case *v1.BeginRequest:
-		if j.runsSteps(); r.GetClaim() != nil {
-			j.claim(r.Claim)
+		j.runsSteps()
+		for _, call := range [...]*v1.ClaimRequest{r.GetClaim(), r.GetCompare()} {
+			if call != nil {
+				j.claim(call)
+			}
 		}
 	case *v1.RenewRequest, *v1.DecideRequest, *v1.FinishRequest, *v1.ReleaseRequest, *v1.EndTurnCallRequest:
 		j.runsSteps()
