@@ -179,18 +179,16 @@ test("a repeated hold makes no refused refund good, though its sale has had anot
   await assert.rejects(run, { code: "unmet" });
 });
 
-for (const captures of [false, true]) {
-  test(`a kept hold is ${captures ? "a charge once it is captured" : "no charge"}`, async () => {
-    const { step, stay } = await trip();
-    const sale = { ...stay, ...charging, amount: 300 };
-    await ledger.perform({ ...step, step: "hold" }, { ...sale, purpose: "hold", amount: 500 });
-    const run = ledger.run(step, async (a) => {
-      await a.perform({ ...sale, purpose: "charge", ifDiffers: "keep" });
-      if (captures) await a.perform({ ...sale, purpose: "capture" });
-    });
-    await (captures ? run : assert.rejects(run, { code: "unmet" }));
+test("a hold is not kept for a charge", async () => {
+  const { step, stay } = await trip();
+  const sale = { ...stay, ...charging, amount: 300 };
+  await ledger.perform({ ...step, step: "hold" }, { ...sale, purpose: "hold", amount: 500 });
+  await ledger.run(step, async (a) => {
+    await assert.rejects(a.perform({ ...sale, ifDiffers: "keep" }), { code: "differs", message: /only a hold/ });
+    await assert.rejects(a.finish(), { code: "unmet" });
+    await a.perform({ ...sale, purpose: "capture" });
   });
-}
+});
 
 type Later = (a: Attempt, sale: Effect<unknown>, token: string) => Promise<unknown>;
 const lodging = (from: number, to: number) => ({ kind: "lodging", span: { from, to } });

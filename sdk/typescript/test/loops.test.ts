@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Attempt, Declined, type Effect, type Grant, type LedgerError } from "intentledger";
+import { eventually } from "./cluster.js";
 import { charging, fixture } from "./hotel.js";
 
 const { ledger, trip } = await fixture();
@@ -87,4 +88,27 @@ test("a retry books again what its step rolled back", async () => {
   await assert.rejects(ledger.run(step, work(decline)), { code: "not_performed" });
   await ledger.run(step, work(hotel.book));
   assert.deepEqual([...hotel.rooms.values()], ["room-2", "room-3"]);
+});
+
+for (const guarded of [false, true]) {
+  test(`a finished step of one call gives its receipt for 300 to no call for 450${guarded ? " that has a guard" : ""}`, async () => {
+    const { step, stay } = await trip();
+    const pay = (amount: number) => ledger.perform(step, { ...stay, ...charging, amount, before: guarded ? () => true : undefined });
+    assert.deepEqual([await pay(300), await pay(300)], ["room-1", "room-1"]);
+    await assert.rejects(pay(450), { code: "differs" });
+  });
+}
+
+test("nor to one that has had to wait for that step to finish", async (t) => {
+  const { hotel, step, stay } = await trip();
+  const pay = (amount: number, call = stay.call) => ledger.perform({ ...step, leaseMs: 500 }, { ...stay, ...charging, amount, call });
+  const { bridge } = (ledger as unknown as { parts: { bridge: { send(method: string): unknown } } }).parts;
+  const send = t.mock.method(bridge, "send");
+  let second: Promise<void> | undefined;
+  await pay(300, async (grant) => {
+    second = assert.rejects(pay(450), { code: "differs" });
+    await eventually(() => send.mock.calls.filter((call) => call.arguments[0] === "begin").length > 2);
+    return hotel.book(grant);
+  });
+  await second;
 });

@@ -101,8 +101,8 @@ test("amounts of different budgets are never added", async () => {
   const { stay, task, run, charge } = await open();
   await ledger.setTask(task, { budgets: { yen: 50_000, euros: 10_000 } });
   await run("book", async (attempt) => {
-    await attempt.perform({ ...stay, intent: { kind: "lodging", subject: "tokyo" }, budget: "yen", amount: 30_000 });
-    await attempt.perform({ ...stay, intent: { kind: "lodging", subject: "paris" }, budget: "euros", amount: 9_000 });
+    await attempt.perform({ ...stay, intent: { kind: "lodging", subject: "tokyo" }, budget: "yen", purpose: "book", currency: "jpy", amount: 30_000 });
+    await attempt.perform({ ...stay, intent: { kind: "lodging", subject: "paris" }, budget: "euros", purpose: "book", currency: "eur", amount: 9_000 });
     await assert.rejects(attempt.perform(charge), { code: "invalid", message: /budgets/ });
     await attempt.perform({ ...charge, amount: 0, request: "on arrival" });
   });

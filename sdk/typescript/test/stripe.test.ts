@@ -122,7 +122,7 @@ test("a decline frees the slot, also if its answer is lost, and what Stripe cann
     await steer("settings", { faults });
     await assert.rejects(pay("pay", { purpose: "hold", amount: 500, ...card, request: { payment_method: method } }), { code: "not_performed" });
   }
-  await assert.rejects(pay("pay", { amount: 500, ...card }), { code: "invalid", message: /purpose/ });
+  await assert.rejects(pay("pay", { amount: 500, ...card }), { code: "conflict", message: /purpose/ });
   await pay("pay", { purpose: "hold", amount: 500, ...card });
   await assert.rejects(pay("capture", { purpose: "capture", amount: 300 }), { code: "invalid", message: /releasesRest/ });
   await pay("release", { purpose: "release" });
