@@ -6,6 +6,7 @@ import threading
 
 import pytest
 from conftest import eventually
+from temporalio.exceptions import ApplicationError
 from temporalio.testing import ActivityEnvironment
 
 import intentledger as il
@@ -49,7 +50,23 @@ def test_an_activity_that_is_a_protected_tool_takes_two_writes(ledger, task, hot
     )
     assert ActivityEnvironment().run(activity, "the Harbour") == "the Harbour"
     assert writes == ["Begin", "Commit"]
-    assert ActivityEnvironment().run(activity, "the Station") == "the Harbour"
+    assert ActivityEnvironment().run(activity, "the Harbour") == "the Harbour"
+    with pytest.raises(ApplicationError, match="DIFFERS"):
+        ActivityEnvironment().run(activity, "the Station")
+
+
+@pytest.mark.parametrize("before", [None, lambda: True], ids=["plain", "guarded"])
+def test_a_finished_step_hands_its_receipt_to_no_other_call(ledger, task, bank, before):
+    terms = {"purpose": "charge", "currency": "usd", "amount": lambda cents: cents, "before": before}
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay", **terms)
+    def pay(grant, cents):
+        return bank.charge(grant.token, cents) and f"paid {cents}"
+
+    assert [ledger.step(task, "pay").call(pay, 300) for _ in range(2)] == ["paid 300"] * 2
+    with pytest.raises(il.Differs):
+        ledger.step(task, "pay").call(pay, 450)
+    assert bank.total() == 300
 
 
 def test_another_decorator_runs_before_the_claim(ledger, task, hotel):

@@ -63,7 +63,8 @@ def test_a_charge_sees_what_it_needs_and_is_refused_without_it(client, task, mak
     assert hotel.standing() == []
     assert pickle.loads(pickle.dumps(refusal.value)).advice == refusal.value.advice
 
-    room, car = make(attempt, "Harbour", amount=300), make(attempt, "car", il.Intent("car"), amount=50)
+    room = make(attempt, "Harbour", amount=300)
+    car = make(attempt, "car", il.Intent("car"), purpose="book", currency="usd", amount=50)
     charge = make(
         attempt,
         "charge",
