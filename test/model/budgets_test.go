@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 func (m *record) current() *v1.SetTaskRequest {
@@ -32,6 +33,9 @@ func (m *record) setTask(r *v1.SetTaskRequest) answer {
 
 func (m *record) budget(name string) *v1.Budget {
 	b := &v1.Budget{Name: name, Limit: m.current().GetBudgets()[name], Spent: m.fees[name]}
+	if m.level >= wire.StatedLevel && m.where(func(c *claim) bool { return c.asked.Budget == name }) != nil {
+		b.Currency = "usd" // Its first claim has named it.
+	}
 	for _, c := range m.where(func(c *claim) bool { return c.asked.Budget == name && c.holds() }) {
 		if c.wasCommitted() {
 			b.Spent += c.amount

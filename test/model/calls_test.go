@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // The calls that the traffic's agents make. They draw on few slots and requests, so that they often meet.
@@ -17,9 +18,18 @@ func (g *traffic) room() *v1.Intent {
 func (g *traffic) newClaim(a *agent, intent *v1.Intent) *v1.ClaimRequest {
 	seq := g.next()
 	return &v1.ClaimRequest{
+		Terms:   g.terms(),
 		Attempt: a.attempt, ClaimId: fmt.Sprint(seq), Seq: seq, Seen: a.seen, Intent: intent, Provider: "p", Budget: "card", WaitMs: 1,
 		Request: []byte(oneOf(g, "x", "x", "y")), Amount: oneOf[int64](g, 10, 10, 20), IfDiffers: v1.IfDiffers(g.rng.IntN(6)), Strict: g.chance(20),
 	}
+}
+
+// terms are what level 7 asks for. The model knows no rules of payments, so its "charge" is a booking that needs others.
+func (g *traffic) terms() *v1.Terms {
+	if g.model.level < wire.StatedLevel {
+		return nil
+	}
+	return &v1.Terms{Purpose: v1.Purpose_PURPOSE_BOOK, Currency: "usd"}
 }
 
 func (g *traffic) book() {
@@ -66,6 +76,9 @@ func (g *traffic) price(r *v1.ClaimRequest) {
 func (g *traffic) changeOf(a *agent, base *claim) *v1.ClaimRequest {
 	r := g.newClaim(a, base.intent().CloneVT())
 	r.Follows = &v1.Follows{Token: g.model.token(base), How: oneOf(g, replace, swap, amend), Seq: r.Seq}
+	if r.Terms != nil && r.Follows.How == amend {
+		r.Terms.Purpose = v1.Purpose_PURPOSE_UNSPECIFIED
+	}
 	if r.Intent.Kind != "charge" && g.chance(50) {
 		r.Intent.Span = g.room().Span
 	}

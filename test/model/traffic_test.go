@@ -220,6 +220,6 @@ func (g *traffic) personCancels() {
 func (g *traffic) importEffect() {
 	g.ask(&v1.ImportRequest{
 		Task: key.Name, Step: fmt.Sprint("s", g.rng.IntN(min(len(g.model.steps)+1, 6))), Intent: g.room(), Provider: "p",
-		Request: []byte("x"), Receipt: fmt.Append(nil, g.next()), Budget: "card", Amount: 10,
+		Request: []byte("x"), Receipt: fmt.Append(nil, g.next()), Budget: "card", Amount: 10, Terms: g.terms(),
 	})
 }
