@@ -348,7 +348,7 @@ func TestASumOfYenIsNotCountedInDollars(t *testing.T) {
 	g.try("tokyo", with(room("ann", 1, 2, 600), func(e *client.Effect) { e.Accounts, e.Currency = nil, "jpy" }), nil)
 	g.try("tokyo", with(room("ann", 1, 2, 600), func(e *client.Effect) {
 		e.Needs = []*client.Need{client.NeedIntent(e.Intent)}
-		e.Intent, e.Purpose, e.Currency, e.Exclusive = &client.Intent{Kind: "payment"}, client.Charge, "", false
+		e.Intent, e.Purpose, e.Currency, e.Exclusive = &client.Intent{Kind: "payment"}, client.Charge, "usd", false
 	}), client.ErrConflict, "jpy")
 }
 

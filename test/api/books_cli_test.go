@@ -46,7 +46,7 @@ func TestWrittenOffAmendmentsAddWhatTheyChanged(t *testing.T) {
 	k.ok("Ledger/SetProvider", `{"name":"hotels"}`)
 	attempt, room := k.spend("hotel", 300, `,"terms":{"purpose":"PURPOSE_BOOK","currency":"usd"}`)
 	k.ok("Ledger/Commit", `{"attempt":%s,"token":%q,"finish":true}`, attempt, room)
-	for i, want := range []string{"lodging 250.", "lodging 200."} {
+	for i, want := range []string{"lodging 250 usd.", "lodging 200 usd."} {
 		attempt, refund := k.spend(fmt.Sprint("refund-", i), 250, `,"request":"bGVzcw==","follows":{"token":"`+room+`","how":"SUCCESSION_AMEND"}`)
 		k.landLate(s, attempt, refund)
 		s.want(0, "written off", "settle trip-9 %s --outcome kept --state duplicate --note accepted --addr %s", refund, k.addr)

@@ -75,7 +75,7 @@ func TestWebhooksMissNothingThroughKillsAndLostDisks(t *testing.T) {
 	a.want(1, "has no feed", "watch")
 	a.hotel.call("Review/SetFeed", `{"keep_ms":1000}`).fails("permission_denied", "operator")
 	a.want(0, "keeps each event for 3d", "feed --keep 3d")
-	a.want(0, "payment at bank is COMMITTED, charge 500, by payer", "watch --once")
+	a.want(0, "payment at bank is COMMITTED, charge 500 usd, by payer", "watch --once")
 
 	want := int64(500)
 	for round, n := range a.c.Nodes {

@@ -30,8 +30,8 @@ func TestATripIsFollowedFromTheCommandLine(t *testing.T) {
 	s.want(0, debit+"  COMMITTED (pending)", "claims --pending %s", at)
 	s.want(0, "is COMMITTED, with the amount 290", "report %s --outcome confirmed --amount 290 %s", debit, at)
 	s.want(0, "Listed 0 of 0", "claims --pending %s", at)
-	s.want(0, "in total: lodging 0, payment 290.", "task show trip-9 %s", at)
-	s.want(0, "290     "+room, "task standing trip-9 %s", at)
+	s.want(0, "in total: lodging 0, payment 290 usd.", "task show trip-9 %s", at)
+	s.want(0, "290 usd  "+room, "task standing trip-9 %s", at)
 	s.want(1, "nothing to undo", "report %s --outcome undo-failed %s", debit, at)
 
 	s.want(0, "COMPENSATED (ended, lost)", "settle trip-9 %s --outcome ended --note closed %s", room, at)
