@@ -28,7 +28,13 @@ class Agent:
 
         @tool
         @il.protect(
-            provider=hotel.provider, intent=ROOM, if_differs=if_differs, before=lambda: time.sleep(0.1), name="book"
+            provider=hotel.provider,
+            intent=ROOM,
+            purpose="book",
+            currency="usd",
+            if_differs=if_differs,
+            before=lambda: time.sleep(0.1),
+            name="book",
         )
         def book(grant: il.Grant, name: str) -> str:
             """Books a room."""
