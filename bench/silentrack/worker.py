@@ -11,7 +11,9 @@ from intentledger import AsyncAttempt, AsyncLedger, Intent, Provider
 
 
 async def book(attempt: AsyncAttempt) -> None:
-    await attempt.perform(Intent("lodging"), lambda grant: asyncio.sleep(0, grant.token), provider="bench", request="a room")
+    await attempt.perform(
+        Intent("lodging"), lambda grant: asyncio.sleep(0, grant.token), provider="bench", request="a room"
+    )
 
 
 async def step(ledger: AsyncLedger) -> tuple[float, float]:

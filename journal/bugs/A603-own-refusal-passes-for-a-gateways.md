@@ -6,6 +6,4 @@ A model tester found it. A tool refused a fare of 503, or the Gateway Inn, befor
 
 **Cause.** K602's fix matched the bare number and the bare word.
 
-**Fix.** All three SDKs now want a status's whole phrase, or a number that is called a status.
-
-**Test.** Those of K602.
+**Fix.** No error's wording counts any more. See [A709](A709-a-tools-own-error-passes-for-a-lost-reply.md), which has the test.

@@ -1,5 +1,6 @@
 """What is unclear is refused."""
 
+import subprocess
 from contextlib import nullcontext
 
 import pytest
@@ -93,3 +94,14 @@ def test_a_person_can_accept_a_loss_but_cannot_keep_what_was_cancelled(ledger, t
     assert ledger.get_task(task).open == []
     with pytest.raises(il.Conflict):
         ledger.settle(task, cancelled, il.Finding("kept"), "a mistake")
+
+
+@pytest.mark.parametrize("check", [None, il.checks.opaque])
+def test_a_claim_that_no_check_can_settle_says_so(ledger, task, binary, check):
+    def send(_):
+        raise ConnectionRefusedError
+
+    mail = serve(ledger, task, check=check)
+    with ledger.begin(task, "notify", patience=0) as attempt, pytest.raises(il.Unresolved):
+        attempt.perform(il.Intent("email"), send, provider=mail, request="on it")
+    eventually(lambda: "Only a person" in subprocess.check_output([binary, "claims", "--provider", task], text=True))

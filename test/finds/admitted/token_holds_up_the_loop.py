@@ -32,9 +32,9 @@ async def longest_stop(addr: str, node: subprocess.Popen[bytes]) -> float:
 
     bank = il.Provider("bank", check=il.checks.idempotent(lambda claim: claim.token, key_life=86400))
     async with il.AsyncLedger(addr) as ledger:
-        terms = {}
+        terms = {"request": "the bill", "purpose": "charge", "currency": "usd"}
         if PRICES:
-            bank, terms = il.Provider("bank"), {"budget": "trip"}
+            bank, terms = il.Provider("bank"), terms | {"budget": "trip"}
             await ledger.set_task("trip", budgets={"trip": 500})
         await ledger.set_provider(bank)
         async with await ledger.begin("trip", "pay", lease=30) as attempt:
@@ -48,7 +48,14 @@ async def longest_stop(addr: str, node: subprocess.Popen[bytes]) -> float:
                 await paying
             except il.Unavailable:  # The call may be refused, if that leaves nothing behind and a retry goes.
                 assert not (await ledger.get_task("trip")).open and not (await ledger.standing("trip")).effects
-                await attempt.perform(il.Intent("payment"), lambda grant: grant.read_token(), provider=bank)
+                await attempt.perform(
+                    il.Intent("payment"),
+                    lambda grant: grant.read_token(),
+                    provider=bank,
+                    request="the bill",
+                    purpose="charge",
+                    currency="usd",
+                )
     return longest
 
 

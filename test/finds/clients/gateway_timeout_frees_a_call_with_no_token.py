@@ -52,7 +52,9 @@ def scenario(rig):
             return urllib.request.urlopen(f"http://127.0.0.1:{rig.spare_port}/{trip}", b"", 20).read().decode()
 
         def work(attempt):
-            attempt.perform(il.Intent("flight"), fly, provider="air", request="seat", purpose="book", amount=200)
+            attempt.perform(
+                il.Intent("flight"), fly, provider="air", request="seat", purpose="book", amount=200, currency="usd"
+            )
 
         try:
             ledger.run(trip, "fly", work, patience=patience)

@@ -18,7 +18,9 @@ def book(grant, hotel, price=None):
     return post("act", trip="trip", purpose="book", what=hotel, amount=900, token=grant.token)
 
 
-@il.protect(provider="bank", intent=il.Intent("payment"), purpose="charge", needs=[ROOM], amount=il.total)
+@il.protect(
+    provider="bank", intent=il.Intent("payment"), purpose="charge", needs=[ROOM], amount=il.total, currency="usd"
+)
 def pay(grant):
     return post("act", trip="trip", purpose="charge", amount=grant.amount, token=grant.token)
 

@@ -25,6 +25,7 @@ market = {"quotes": itertools.repeat(300)}
     purpose="charge",
     amount=lambda: next(market["quotes"]),
     request=lambda: {"trip": "trip"},
+    currency="usd",
 )
 def pay(grant) -> dict:
     return send(grant)

@@ -31,6 +31,7 @@ def ask(approval):
     amount=lambda: quote["cents"],
     request=lambda: {"trip": "trip"},
     before=ask,
+    currency="usd",
 )
 def charge(grant, approval):
     return send(grant)

@@ -41,7 +41,9 @@ def scenario(rig):
             return seat if len(rig.shop.made(trip, "book")) > 1 else failures[trip]()
 
         def work(attempt):
-            attempt.perform(il.Intent("flight"), fly, provider="air", request="seat", purpose="book", amount=200)
+            attempt.perform(
+                il.Intent("flight"), fly, provider="air", request="seat", purpose="book", amount=200, currency="usd"
+            )
 
         for patience in 1, 20:
             try:

@@ -22,7 +22,7 @@ async def work_off(order):
 
     async def work(attempt):
         for kind in "lodging", "flight":
-            await attempt.perform(il.Intent(kind), book, provider="hotel")
+            await attempt.perform(il.Intent(kind), book, provider="hotel", request="one")
         return attempt.epoch
 
     async def job(n):

@@ -18,7 +18,9 @@ class Hotels:
 
 
 def scenario(rig):
-    book = il.protect(intent=ROOM, provider="hotel", purpose="book", amount=300)(Hotels().book)
+    book = il.protect(intent=ROOM, provider="hotel", purpose="book", amount=300, name="book", currency="usd")(
+        Hotels().book
+    )
     end = outcome(worker.connect().run, "trip", "room", lambda _: [book("Inn"), book("Inn")])
     if isinstance(end, Exception):
         return f"an exact repeat is {end!r:.120}"

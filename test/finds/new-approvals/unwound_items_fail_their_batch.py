@@ -23,7 +23,13 @@ def scenario(rig):
 
     async def work(attempt):
         shares = [
-            il.Item(il.Intent("payment", who), request={"trip": "trip", "who": who}, amount=200)
+            il.Item(
+                il.Intent("payment", who),
+                request={"trip": "trip", "who": who},
+                amount=200,
+                purpose="charge",
+                currency="usd",
+            )
             for who in ("ann", "bob")
         ]
         return [type(end).__name__ for end in await attempt.perform_all(shares, charge_all, provider="bank")]

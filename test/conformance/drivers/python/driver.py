@@ -70,6 +70,7 @@ def receipt_of(grant, answer):
 
 
 def call_question(c, grant):
+    c["was_called"] = True
     if "charged" in c:
         grant.charged = c["charged"]
     seen = {name: [effect.receipt for effect in getattr(grant, name)] for name in ("needs", "amended")}
@@ -330,7 +331,7 @@ async def do(c):
         case "perform":
             p = await (abortable(c, perform, a, c) if BLOCKING else perform(a, c))
             if has_guard(c):
-                return {"receipt": p}
+                return {"receipt": p, "existed": "was_called" not in c}
             reply = {
                 "provider": p.claim.provider,
                 "receipt": p.receipt,
