@@ -50,6 +50,7 @@ The cost: at a provider that states nothing, a tool that raises `ValueError` for
 ## What failed
 
 - The trial of `keep` (PS2) recorded only calls that said `keep`. It missed `keep_or_swap`, batches, a first call that said `refuse`, and a retry that asks for the two mails in the other order.
+- The trial looked through every `functools.wraps`. So a decorator that held the cabin, or a wrapped partial, passed for a plain function. A wrapper may now hold only the function that it wraps.
 - With the check for a request moved to where every claim is built, it also refused the outline of a call whose price had raised. A hold then made that failed charge good. An existing test caught it.
 - A `request` function that returns `None` was refused at first. But "no preference" is a fair request, and its author has stated it.
 

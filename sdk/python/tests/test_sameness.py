@@ -65,7 +65,17 @@ class Desk:
         return grant.token
 
 
+def book_cabin(grant, cabin="economy"):
+    return grant.token
+
+
+def in_cabin(cabin):
+    return functools.wraps(book_cabin)(lambda grant: book_cabin(grant, cabin))
+
+
 UNSTATED = {
+    "closes over `cabin`": in_cabin("business"),
+    "book_cabin belongs to": functools.wraps(book_cabin)(functools.partial(book_cabin, cabin="business")),
     "closes over `choice`": closure_over({"hotel": "Harbour"}),
     "book closes over": logged(closure_over({"hotel": "Harbour"})),
     "book belongs to an object": Desk().book,
@@ -81,6 +91,15 @@ def test_a_tool_that_may_hide_a_choice_is_refused_as_it_is_defined(why):
         protect()(UNSTATED[why])
     for stated in {"name": "book"}, {"request": lambda: "Harbour"}, {"purpose": "capture"}:
         protect(**stated)(UNSTATED[why])
+
+
+def test_a_decorator_that_holds_only_its_function_hides_no_choice():
+    il.protect(provider="hotels", intent=ROOM)(logged(book_cabin))
+
+
+def test_a_partial_is_refused_clearly():
+    with pytest.raises(TypeError, match="function or a method"):
+        il.protect(provider="hotels", intent=ROOM)(functools.partial(book_cabin, cabin="business"))
 
 
 def test_a_factorys_tools_differ_by_their_requests(ledger, task, hotel):
