@@ -1,11 +1,14 @@
 # K713: a standby with other time zone data counts another day
 
-Status: open. No fix has been tried.
+Status: fixed.
 
-A model tester found it, as a case that VB14's fix leaves. A daily limit of 1,000 has counted 900, and the ledger is switched to nodes by whose zone data midnight has since passed. Another 900 is granted.
+A model tester found it, as a case that VB14's fix left. A daily limit of 1,000 had counted 900, and the ledger was switched to nodes by whose zone data midnight had since passed. Another 900 was granted.
 
-**Cause.** A period's bounds are logged in the account's table. A standby or a restore works its totals out from the tasks, by its own zone data, and gets no bounds.
+**Cause.** A period's bounds were logged only among the account's counts. Backups and standbys copy tasks, and count anew by their own zone data.
 
-A fix would add the bounds to what a backup and a standby copy, and apply them before any task is counted.
+**Fix.** From level 7, the leader that first counts money in a running period also adds its bounds to the account's settings, which are a task. That write follows the count by one entry.
+A period that began below level 7 is added when a leader next looks it up and counts money in it.
 
-**Test.** `test/finds/clients/standby_counts_another_day.py`.
+**Other options.** Storing the zone's rules with the account would need no further writes. But a change of the law would then never reach the account.
+
+**Tests.** `TestACopyWithOtherTimeZoneDataKeepsThePeriodThatHasBegun` and `TestACopyOfAnAccountsSettingsHasTheStartsOfItsPeriods`. `test/finds/clients/standby_counts_another_day.py` runs it on real nodes.

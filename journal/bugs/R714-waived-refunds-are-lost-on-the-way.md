@@ -1,11 +1,12 @@
 # R714: waived refunds are lost on the way
 
-Status: open. It came too late for a fix to be tried.
+Status: fixed, by listing. The amount can still be wrong until a person has looked.
 
-A model tester found it on real nodes. With two cancelled charges that had refunds, a `net` call is shown, and passes on, only one's. A cancelled hold that was captured for a room and then a flight loses the room's refund.
+A model tester found it on real nodes. With two cancelled charges that had refunds, a `net` call was shown only one's. A cancelled hold that was captured for a room and then a flight lost the room's refund.
+So did a cancelled charge in whose slot a tip had been paid since.
 
-**Cause.** `waivedRefunds` and `refundsHonoured` take only the first sale for a `net` call, and `waivedFor` reads only the last part's needs.
+**Cause.** Refunds are carried from sale to sale case by case, and these cases were missing.
 
-**Left to try.** Add up all such sales for a `net` call, and read every part's needs.
+**Fix.** One check trusts none of those cases. At the grant of a charge or a capture it adds up the refunds that were made for its bookings. If fewer are carried, the payment is listed as REFUND_UNCLEAR.
 
-**Test.** `test/finds/new-rules/waived_refunds_are_lost_on_the_way.py`.
+**Test.** `refunds_add_up.txt` among the ledger's scenarios.

@@ -1,14 +1,14 @@
 # U711: an early import rests on a room without its change
 
-Status: open.
+Status: fixed.
 
-A model tester found it on real nodes. A room's discount or swap was in doubt at the backup, and had been made. The bank's statement came first, and its line was imported on the room as it was. The retry was UNFOUNDED, or refunded and charged again. It came with the fix of U707.
+A model tester found it on real nodes. A room's discount or swap was in doubt at the backup, and had been made. The bank's statement came first, and its line was imported on the room as it was.
+The retry was UNFOUNDED, or refunded and charged again.
 
-**Cause.** That fix passed over any need in doubt.
+**Cause.** The fix of U707 passed over any need in doubt.
 
-**Tried.** Passing over it only if the amount is just the price of the other bookings. That refused every surcharge beside a declined room, which was then made twice (U712). So it was undone.
-Left to try: pass over only a claim in doubt that amends or replaces nothing.
+**Fix.** An import passes over a claim in doubt only if that amends, replaces and swaps nothing. Otherwise it waits for the hotel's statement.
 
-The money comes out right or the task is listed. Reconciling bookings first, as the manual says, avoids it.
+**Tried before.** Passing over it only if the amount was just the price of the other bookings. That refused every surcharge beside a declined room, which was then made twice (U712).
 
-**Test.** `test/finds/new-limits/early_import_rests_on_a_room_without_its_addition.py`, which is expected to fail.
+**Test.** `TestAChargeIsNotImportedBesideAChangeInDoubt`.

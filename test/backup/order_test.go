@@ -167,6 +167,20 @@ func TestAPendingCaptureDoesNotWaitForItsRelease(t *testing.T) {
 	s.reconcile(lines+"paid", "--apply").want(0, "Put right: 2.")
 }
 
+func TestAPendingReleaseIsReportedUntilItIsFinal(t *testing.T) {
+	t.Parallel()
+	const lines = "id,purpose,of,key,amount,status\nH-1,hold,,,500,paid\nL-1,release,H-1,none,,"
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	token := old.sell("trip", "hold", client.Effect{Amount: 500, Purpose: client.Hold}, `"H-1"`).Token
+	old.backUp(dir)
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	s.reconcile(lines+"pending", "--apply").want(1, "not final yet")
+	s.start("claim show "+token).want(0, "COMMITTED")
+	s.reconcile(lines+"paid", "--apply").want(0, "Put right: 1.")
+	s.start("claim show "+token).want(0, "COMPENSATED")
+	s.wantPaid("trip", 0)
+}
+
 func TestACancellationThatMayNotCountOnAPendingPartIsListedWithNoFee(t *testing.T) {
 	t.Parallel()
 	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
