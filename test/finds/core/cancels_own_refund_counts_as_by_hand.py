@@ -22,9 +22,8 @@ def scenario(t):
         t.due(t.report(sale, "CONFIRMED", "REFUND", key, amount=amount), "ok")
     t.due(t.report(sale, "UNDO_FAILED", amount=220, receipt=encoded('{"id":"re_1"}')), "ok")
     t.begin("again")
-    t.cancel(sale)
-    told = int(t.last_chore["claim"]["part"].get("paid", 0))
-    return told != 220, f"the second cancel refunded {told} of 220; listed: {t.listed()}"
+    told = t.cancel_again(sale)
+    return told not in (220, None), f"the second cancel refunded {told} of 220; listed: {t.listed()}"
 
 
 main(scenario)

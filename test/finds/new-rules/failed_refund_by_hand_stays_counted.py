@@ -21,9 +21,8 @@ def scenario(t):
     t.due(t.report(charge, "ENDED", "REFUND", "re_2", **dict(amount=80) if CONTROL else {}), "ok")
     t.due(t.report(charge, "UNDO_FAILED", receipt=encoded("re_1")), "ok")
     t.begin("cancel again")
-    t.cancel(charge)
-    told = int(t.last_chore["claim"]["part"].get("paid", 0))
-    return told != 300, f"the bank had 300, and the cancellation was told {told}; listed: {t.listed()}"
+    told = t.cancel_again(charge)
+    return told not in (300, None), f"the bank had 300, and the cancellation was told {told}; listed: {t.listed()}"
 
 
 main(scenario)

@@ -24,10 +24,9 @@ def scenario(t):
     t.due(t.report(charge, "UNDO_FAILED", receipt=encoded("re_2")), "ok")
     paid = t.money()[0]
     t.begin("cancel again")
-    t.cancel(charge)
-    told = int(t.last_chore["claim"]["part"].get("paid", 0))
+    told = t.cancel_again(charge)
     return (
-        told != 300,
+        told not in (300, None),
         f"the bank had 300, and the ledger {paid}; the cancellation was told {told}; listed: {t.listed()}",
     )
 

@@ -138,6 +138,14 @@ class Story:
         self.work("CANCEL", "CANCELLED", **finding)
         self.due(self.resolve(made, "CANCEL"), "ok")
 
+    def cancel_again(self, made):
+        """What a second cancellation is told to return. None if the ledger has left the sale to a person."""
+        if gist(self.resolve(made, "CANCEL")) == "KEPT":
+            self.due(self.listed(), ["CANCEL_REFUSED"])
+            return None
+        self.cancel(made)
+        return int(self.last_chore["claim"]["part"].get("paid", 0))
+
     def chore(self, kind):
         """This task's next chore of a kind. Those that earlier scripts have left are ended."""
         until = time.time() + 90
