@@ -16,8 +16,7 @@ var (
 )
 
 func TestTheKnownIssuesAreTheJournalsOpenBugs(t *testing.T) {
-	_, issues, _ := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues := prose(t, "docs/known-issues.md")
 	known := bugID.FindAllString(strings.Join(lastCell.FindAllString(issues, -1), " "), -1)
 
 	statuses := map[string]string{}
@@ -27,7 +26,7 @@ func TestTheKnownIssuesAreTheJournalsOpenBugs(t *testing.T) {
 		if match == nil {
 			t.Errorf("%s has no status", page)
 		} else if statuses[id] = match[1]; strings.HasPrefix(match[1], "open") && !slices.Contains(known, id) {
-			t.Errorf("%s is open, and not among the README's known issues", page)
+			t.Errorf("%s is open, and not among the known issues", page)
 		}
 	}
 	if len(statuses) == 0 {
@@ -40,7 +39,7 @@ func TestTheKnownIssuesAreTheJournalsOpenBugs(t *testing.T) {
 	}
 	for _, id := range expectedFailure.FindAllString(prose(t, "test/known/expected-failures.txt"), -1) {
 		if !slices.Contains(known, id) {
-			t.Errorf("%s has an expected failure, and is not among the README's known issues", id)
+			t.Errorf("%s has an expected failure, and is not among the known issues", id)
 		}
 	}
 }
