@@ -16,7 +16,13 @@ def pay(ledger, label, task, subject, file):
         send = lambda grant: BANK.act(grant.token, label, grant.amount)
         money = dict(purpose="charge", amount=300, currency="eur")
         return attempt.perform(
-            il.Intent("payment", subject), send, provider=BANK.name, request={"cents": 300}, **money
+            il.Intent("payment", subject),
+            send,
+            provider=BANK.name,
+            request={"cents": 300},
+            purpose="charge",
+            currency="usd",
+            **money,
         ).receipt
 
     return outcome(lambda: ledger.run(name(task), f"pay/{file}", work, input=file))

@@ -8,7 +8,7 @@ from kit import Shop, child, cli, control, die, name, outcome, play, serving, sh
 MAIL, HOLDERS = Shop("mail"), [f"holder-{n}" for n in range(10)]
 
 
-@il.protect(provider=MAIL.name, intent=lambda holder: il.Intent("mail", holder))
+@il.protect(provider=MAIL.name, intent=lambda holder: il.Intent("mail", holder), in_loop=True)
 def send(grant, event, holder):
     return MAIL.act(grant.token, f"{event}/{holder}")
 

@@ -10,7 +10,7 @@ from kit import Shop, cli, control, flag, flagged, name, outcome, play, refused,
 MAIL, PEOPLE, WORDINGS = Shop("mail"), ["u1", "u2", "u3", "u4"], itertools.count()
 
 
-@il.protect(provider=MAIL.name, intent=lambda user: il.Intent("mail", user), if_differs="keep")
+@il.protect(provider=MAIL.name, intent=lambda user: il.Intent("mail", user), if_differs="keep", in_loop=True)
 def send(grant, unlucky, user, text):
     if user == unlucky and not flagged(user):
         flag(user)

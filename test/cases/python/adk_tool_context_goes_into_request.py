@@ -41,7 +41,9 @@ def scenario(trip, takes_context):
             """Book it."""
             return shop.act(grant.token, kind)
 
-        tool = il.protect(provider=shop.name, intent=il.Intent(kind))(book_for_user if takes_context else book)
+        tool = il.protect(provider=shop.name, intent=il.Intent(kind), name="book")(
+            book_for_user if takes_context else book
+        )
         return LlmAgent(name=kind, model=CallsTwice(model=tool.__name__), tools=[tool])
 
     async def work(_):

@@ -1,4 +1,4 @@
-"""A card is authorized. The worker that captures it, by an amendment, is killed after the call. The order is then cancelled, so nobody retries the capture.
+"""A card is authorized. The worker that captures it is killed after the call. The order is then cancelled, so nobody retries the capture.
 protocol.md: "the SDKs adopt FOUND claims that have held them up for long".
 Right: within its default patience, the cancelling step gives the money back."""
 
@@ -11,13 +11,13 @@ from kit import Shop, child, control, die, in_child, name, outcome, play, servin
 bank, PAYMENT = Shop("bank"), il.Intent("payment")
 
 
-@il.protect(provider=bank.name, intent=PAYMENT, amount=300)
+@il.protect(provider=bank.name, intent=PAYMENT, amount=300, purpose="hold", currency="usd")
 def authorize(grant, order):
     bank.act(grant.token, f"{order} held")
     return grant.token
 
 
-@il.protect(provider=bank.name, intent=PAYMENT, amount=300, amends=lambda hold: hold)
+@il.protect(provider=bank.name, intent=PAYMENT, amount=300, purpose="capture", of=lambda hold: hold)
 def capture(grant, order, hold):
     receipt = bank.act(grant.token, f"{order} captured", 300)
     return die() if in_child() else receipt

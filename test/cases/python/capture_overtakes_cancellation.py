@@ -1,5 +1,5 @@
-"""A card is authorized, and the customer cancels. That job's first try fails before it does anything. The nightly capture then runs, by an
-amendment, and the cancellation is delivered again. python-sdk.md tells a worker to acknowledge a message on `Undone`.
+"""A card is authorized, and the customer cancels. That job's first try fails before it does anything. The nightly capture then runs,
+and the cancellation is delivered again. python-sdk.md tells a worker to acknowledge a message on `Undone`.
 Right: the money goes back, as it does if that first try never began. Or something is listed."""
 
 import intentledger as il
@@ -9,13 +9,13 @@ from kit import Shop, control, name, outcome, play, serving, show, verdict
 bank, PAYMENT = Shop("bank"), il.Intent("payment")
 
 
-@il.protect(provider=bank.name, intent=PAYMENT, amount=300)
+@il.protect(provider=bank.name, intent=PAYMENT, amount=300, purpose="hold", currency="usd")
 def authorize(grant, order):
     bank.act(grant.token, f"{order} held")
     return grant.token
 
 
-@il.protect(provider=bank.name, intent=PAYMENT, amount=300, amends=lambda hold: hold)
+@il.protect(provider=bank.name, intent=PAYMENT, amount=300, purpose="capture", of=lambda hold: hold)
 def capture(grant, order, hold):
     return bank.act(grant.token, f"{order} captured", 300)
 

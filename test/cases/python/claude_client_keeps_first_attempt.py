@@ -67,7 +67,9 @@ async def scenario(label, keeps_client):
     serving(bank.provider())
 
     @tool("refund", "Refund a return.", {"return_id": str})
-    @il.protect(provider=bank.name, intent=lambda args: il.Intent("refund", args["return_id"]), amount=80)
+    @il.protect(
+        provider=bank.name, intent=lambda args: il.Intent("refund", args["return_id"]), amount=80, name="refund"
+    )
     async def refund(grant, args):
         return {"content": [{"type": "text", "text": bank.act(grant.token, args["return_id"], 80)}]}
 

@@ -11,7 +11,9 @@ def scenario(label, declined_at_once):
     bank, order, tokens = Shop(label), name(label), []
     ledger = serving(bank.provider())
 
-    @il.protect(provider=bank.name, intent=il.Intent("payment"), amount=5000)
+    @il.protect(
+        provider=bank.name, intent=il.Intent("payment"), amount=5000, name="pay", purpose="charge", currency="usd"
+    )
     def pay(grant):
         tokens.append(grant.token)
         if len(tokens) > 1:

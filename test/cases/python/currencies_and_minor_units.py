@@ -21,7 +21,9 @@ def main():
             return receipt
 
         work = lambda a: (
-            a.perform(il.Intent(kind, who), call, provider=shop.name, budget=currency, amount=amount).receipt
+            a.perform(
+                il.Intent(kind, who), call, provider=shop.name, budget=currency, amount=amount, request=kind
+            ).receipt
         )
         return outcome(lambda: ledger.run(trip, kind + who, work))
 

@@ -15,10 +15,21 @@ def decline(grant):
 
 def worker(label):
     def work(attempt):
-        attempt.perform(ROOM, lambda g: inn.act(g.token, label, 300), provider=inn.name, amount=300)
+        attempt.perform(
+            ROOM, lambda g: inn.act(g.token, label, 300), provider=inn.name, amount=300, request="room", currency="usd"
+        )
         if label == "killed":
             die()
-        attempt.perform(PAYMENT, decline, provider=bank.name, needs=[ROOM], amount=300)
+        attempt.perform(
+            PAYMENT,
+            decline,
+            provider=bank.name,
+            needs=[ROOM],
+            amount=300,
+            request="card",
+            purpose="charge",
+            currency="usd",
+        )
 
     outcome(lambda: il.Ledger(ADDR).run(name(label), "book", work, requires=[PAYMENT]))
 

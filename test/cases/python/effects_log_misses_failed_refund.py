@@ -13,7 +13,17 @@ def main():
 
     def scenario(label, cancel, **report):
         task, call = name(label), lambda g: bank.act(g.token, "paid", 300)
-        pay = lambda a: a.perform(il.Intent("payment"), call, provider=bank.name, amount=300).token
+        pay = lambda a: (
+            a.perform(
+                il.Intent("payment"),
+                call,
+                provider=bank.name,
+                amount=300,
+                request="card",
+                purpose="charge",
+                currency="usd",
+            ).token
+        )
         token = ledger.run(task, "pay", pay)
         if cancel:
             ledger.run(task, "cancel", lambda a: a.cancel(token).state)

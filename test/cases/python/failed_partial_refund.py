@@ -1,4 +1,4 @@
-"""80 of a charge of 300 is refunded as an amendment, as naming.md advises. The refund later fails at the bank, and the webhook
+"""80 of a charge of 300 is refunded. The refund later fails at the bank, and the webhook
 reports it. The refund's job runs again, and support then asks for the same refund in a new step.
 Right: no run reports the refund as made while the customer does not have it."""
 
@@ -11,15 +11,20 @@ def scenario(label, fails):
     bank, order = Shop(label), name(label)
     ledger = serving(bank.provider())
 
-    def charge(step, total, amends=None):
+    def charge(step, cents, of=None):
         def call(grant):
-            return bank.act(grant.token, step, total - (grant.amended[-1].amount if grant.amended else 0))
+            return bank.act(grant.token, step, -cents if of else cents)
 
-        work = lambda a: a.perform(il.Intent("payment"), call, provider=bank.name, amount=total, amends=amends).token
+        terms = (
+            dict(purpose="refund", key="return-1", of=of)
+            if of
+            else dict(purpose="charge", currency="usd", request="card")
+        )
+        work = lambda a: a.perform(il.Intent("payment"), call, provider=bank.name, amount=cents, **terms).token
         return outcome(lambda: ledger.run(order, step, work))
 
     paid = charge("pay", 300)
-    refund = charge("return-1", 220, paid)
+    refund = charge("return-1", 80, paid)
     if fails:
         bank.undo(refund)
         ledger.report(refund, "ended")
@@ -29,7 +34,7 @@ def scenario(label, fails):
         ("a new step", "again-1", paid),
         ("one on the refund", "again-2", refund),
     ):
-        runs[label] = (charge(step, 220, base), bank.cents())
+        runs[label] = (charge(step, 80, base), bank.cents())
     return runs, bool(ledger.get_task(order).open)
 
 

@@ -15,7 +15,9 @@ def buy(ledger, n, then=lambda: None):
         return receipt
 
     work = lambda a: (
-        a.perform(il.Intent("item", f"line-{n}"), call, provider=shop.name, budget="all", amount=300).receipt
+        a.perform(
+            il.Intent("item", f"line-{n}"), call, provider=shop.name, budget="all", amount=300, request=f"item-{n}"
+        ).receipt
     )
     return ledger.run(name("order"), f"buy/{n}", work)
 

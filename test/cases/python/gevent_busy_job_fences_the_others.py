@@ -26,7 +26,12 @@ def worker(pool):
 
     def job(attempt, n):
         receipt = attempt.perform(
-            il.Intent("payment"), lambda g: bank.act(g.token, "charged", 100), provider=bank.name
+            il.Intent("payment"),
+            lambda g: bank.act(g.token, "charged", 100),
+            provider=bank.name,
+            request="card",
+            purpose="charge",
+            currency="usd",
         ).receipt
         charged.wait()
         if n == 0:

@@ -12,7 +12,9 @@ def scenario(trip, if_differs, *requests):
     inn = Shop(f"{trip}-{if_differs}")
     ledger = serving(inn.provider())
 
-    @il.protect(provider=inn.name, intent=lambda traveller: il.Intent("lodging", traveller), if_differs=if_differs)
+    @il.protect(
+        provider=inn.name, intent=lambda traveller: il.Intent("lodging", traveller), if_differs=if_differs, name="book"
+    )
     def book(grant, traveller, hotel):
         return inn.act(grant.token, f"{hotel} for {traveller}")
 

@@ -18,7 +18,7 @@ def scenario(trip, first, end):
     status, said = cli("import", "--file", str(DIR / "bookings.csv"), "--provider", inn.name)
     if status == 0:
         stay = il.Intent("lodging", "ann", il.nights(datetime.date(2030, 5, 3), datetime.date(2030, 5, 6)))
-        book = il.protect(provider=inn.name, intent=stay)(lambda grant: inn.act(grant.token, "room"))
+        book = il.protect(provider=inn.name, intent=stay, name="book")(lambda grant: inn.act(grant.token, "room"))
         outcome(lambda: ledger.run(name(trip), "hotel", lambda _: book()))
     return status, said, inn.standing()
 

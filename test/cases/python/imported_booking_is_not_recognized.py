@@ -14,11 +14,13 @@ def scenario(if_differs, request=None):
     ledger = serving(inn.provider())
     # A token of the right form, as one that a restore has forgotten.
     token = ledger.run(
-        f"{trip}-elsewhere", "hotel", lambda a: a.perform(il.Intent("lodging"), lambda g: 1, provider=inn.name).token
+        f"{trip}-elsewhere",
+        "hotel",
+        lambda a: a.perform(il.Intent("lodging"), lambda g: 1, provider=inn.name, request="room").token,
     )
     inn.act(token, "H-1234", 30000)
 
-    @il.protect(provider=inn.name, intent=il.Intent("lodging"), amount=30000, if_differs=if_differs)
+    @il.protect(provider=inn.name, intent=il.Intent("lodging"), amount=30000, if_differs=if_differs, name="book_hotel")
     def book_hotel(grant, hotel):
         return inn.act(grant.token, "H-9999", 30000)
 

@@ -37,13 +37,24 @@ def released(addr):
 
 
 def book(ledger):
-    work = lambda a: a.perform(ROOM, lambda g: inn.act(g.token, "room"), provider=inn.name).token
+    work = lambda a: a.perform(ROOM, lambda g: inn.act(g.token, "room"), provider=inn.name, request="room").token
     tokens.append(ledger.run(task, "hotel", work))
 
 
 def pay(ledger):
     call = lambda g: bank.act(g.token, "charged", 300)
-    work = lambda a: a.perform(il.Intent("payment"), call, provider=bank.name, amount=300, needs=[ROOM]).token
+    work = lambda a: (
+        a.perform(
+            il.Intent("payment"),
+            call,
+            provider=bank.name,
+            amount=300,
+            needs=[ROOM],
+            request="card",
+            purpose="charge",
+            currency="usd",
+        ).token
+    )
     tokens.append(ledger.run(task, "pay", work))
 
 

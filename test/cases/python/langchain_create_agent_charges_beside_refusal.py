@@ -10,9 +10,8 @@ from langchain.agents.middleware import HumanInTheLoopMiddleware
 from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
 from langchain_core.messages import AIMessage
 from langgraph.checkpoint.memory import InMemorySaver
-from langgraph.types import Command
 
-from kit import ASK, Shop, agent, control, invoke, name, play, refused, serving, show, thread, verdict
+from kit import answering, ASK, Shop, agent, control, invoke, name, play, refused, serving, show, thread, verdict
 
 TURN = [("book", {"hotel": "Harbour"}), ("pay", {"cents": 36000})]
 
@@ -27,12 +26,21 @@ def world(trip, limit):
     ledger = serving(inn.provider(), bank.provider())
     ledger.set_task(name(trip), budgets={"hotels": limit})
 
-    @il.protect(provider=inn.name, intent=il.Intent("lodging"), budget="hotels", amount=36000)
+    @il.protect(
+        provider=inn.name, intent=il.Intent("lodging"), budget="hotels", amount=36000, name="book", currency="usd"
+    )
     def book(grant, hotel: str) -> str:
         """Book the hotel."""
         return inn.act(grant.token, hotel)
 
-    @il.protect(provider=bank.name, intent=il.Intent("payment"), amount=lambda cents: cents)
+    @il.protect(
+        provider=bank.name,
+        intent=il.Intent("payment"),
+        amount=lambda cents: cents,
+        name="pay",
+        purpose="charge",
+        currency="usd",
+    )
     def pay(grant, cents: int) -> str:
         """Charge the card."""
         return bank.act(grant.token, "charged", cents)
@@ -47,7 +55,9 @@ def scenario(trip, limit, *middleware):
     graph, config = create_agent(model, tools, middleware=middleware, checkpointer=InMemorySaver()), thread()
     got = invoke(ledger, graph, trip, "hotel", ASK, config)
     if middleware:
-        got = invoke(ledger, graph, trip, "hotel", Command(resume={"decisions": [{"type": "reject"}]}), config)
+        got = invoke(
+            ledger, graph, trip, "hotel", answering(graph, config, {"decisions": [{"type": "reject"}]}), config
+        )
     return inn.standing(), bank.cents(), got
 
 

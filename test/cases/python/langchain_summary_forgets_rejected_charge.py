@@ -11,9 +11,8 @@ from langchain.agents.middleware import HumanInTheLoopMiddleware, SummarizationM
 from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
 from langchain_core.messages import AIMessage
 from langgraph.checkpoint.memory import InMemorySaver
-from langgraph.types import Command
 
-from kit import Paused, Shop, control, invoke, name, play, refused, serving, show, thread, verdict
+from kit import answering, Paused, Shop, control, invoke, name, play, refused, serving, show, thread, verdict
 
 
 class Scripted(GenericFakeChatModel):
@@ -27,12 +26,20 @@ def calls(*tools):
 
 
 def tools_at(shop):
-    @il.protect(provider=shop.name, intent=il.Intent("lodging"))
+    @il.protect(provider=shop.name, intent=il.Intent("lodging"), name="book")
     def book(grant) -> str:
         """Book the room."""
         return shop.act(grant.token, "room")
 
-    @il.protect(provider=shop.name, intent=il.Intent("payment"), needs=[il.Intent("lodging")], amount=300)
+    @il.protect(
+        provider=shop.name,
+        intent=il.Intent("payment"),
+        needs=[il.Intent("lodging")],
+        amount=300,
+        name="pay",
+        purpose="charge",
+        currency="usd",
+    )
     def pay(grant) -> str:
         """Pay for it."""
         return shop.act(grant.token, "charge", 300)
@@ -53,7 +60,7 @@ def scenario(label, *more):
     control(
         isinstance(invoke(ledger, graph, label, "trip", config=config), Paused), "the charge did not wait for a person"
     )
-    got = invoke(ledger, graph, label, "trip", Command(resume={"decisions": [{"type": "reject"}]}), config)
+    got = invoke(ledger, graph, label, "trip", answering(graph, config, {"decisions": [{"type": "reject"}]}), config)
     return refused(
         got
     ), f"{shop.standing()} stands; the run gave {show(got)}; listed {ledger.get_task(name(label)).open}"

@@ -24,12 +24,20 @@ def calls(*tools):
 
 
 def tools_at(shop):
-    @il.protect(provider=shop.name, intent=il.Intent("lodging"))
+    @il.protect(provider=shop.name, intent=il.Intent("lodging"), name="book")
     def book(grant) -> str:
         """Book the room."""
         return shop.act(grant.token, "room")
 
-    @il.protect(provider=shop.name, intent=il.Intent("payment"), needs=[il.Intent("lodging")], amount=300)
+    @il.protect(
+        provider=shop.name,
+        intent=il.Intent("payment"),
+        needs=[il.Intent("lodging")],
+        amount=300,
+        name="pay",
+        purpose="charge",
+        currency="usd",
+    )
     def pay(grant) -> str:
         """Pay for it."""
         return shop.act(grant.token, "charge", 300)

@@ -25,12 +25,12 @@ def world(trip):
     inn, bank = Shop(f"{trip}-inn"), Shop(f"{trip}-bank")
     ledger = serving(inn.provider(), bank.provider())
 
-    @il.protect(provider=inn.name, intent=il.Intent("lodging"))
+    @il.protect(provider=inn.name, intent=il.Intent("lodging"), name="book")
     def book(grant, hotel: str) -> str:
         """Book the hotel."""
         return inn.act(grant.token, hotel)
 
-    @il.protect(provider=bank.name, intent=il.Intent("payment"))
+    @il.protect(provider=bank.name, intent=il.Intent("payment"), name="pay", purpose="charge", currency="usd")
     def pay(grant, cents: int) -> str:
         """Charge the card."""
         return bank.act(grant.token, "charged", cents)

@@ -1,4 +1,4 @@
-"""MCP proxy, with entries like those of mcp.md, which have no `done`. A booking fails, and the server says so in plain text
+"""MCP proxy, with entries like those of mcp.md. A booking fails, and the server says so in plain text
 without `isError`, as many do. That answer has no `id` for the cancel to read, and the hotel's search has nothing.
 The agent then pays, with `needs`, and repeats the booking.
 Right: no charge without a room, and the repeat books or is an error."""
@@ -49,6 +49,9 @@ def scenario(trip, failures):
     config["tools"]["pay"] = {
         "provider": bank.name,
         "kind": "payment",
+        "purpose": "charge",
+        "currency": "usd",
+        "done": [{"path": "status", "equals": "charged"}],
         "token": "reference",
         "needs": [{"kind": "lodging"}],
     }

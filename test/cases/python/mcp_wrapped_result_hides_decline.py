@@ -42,6 +42,9 @@ def scenario(trip, form, hotel):
     config["tools"]["pay"] = {
         "provider": bank.name,
         "kind": "payment",
+        "purpose": "charge",
+        "currency": "usd",
+        "done": [{"path": "status", "equals": "charged"}],
         "token": "reference",
         "needs": [{"kind": "lodging"}],
     }

@@ -38,9 +38,13 @@ def scenario(trip, server, hotel):
     config = hotel_config(server(tools).url, inn, trip)
     config["tools"]["book"]["pending"] = [{"path": "status", "equals": "waiting"}]
     config["providers"][inn.name]["check"]["pending"] = [{"path": "hits.0.status", "equals": "waiting"}]
+    config["providers"][inn.name]["check"]["confirmed"] = [{"path": "hits.0.status", "equals": "booked"}]
     config["tools"]["pay"] = {
         "provider": bank.name,
         "kind": "payment",
+        "purpose": "charge",
+        "currency": "usd",
+        "done": [{"path": "status", "equals": "charged"}],
         "token": "reference",
         "needs": [{"kind": "lodging"}],
     }

@@ -25,7 +25,11 @@ class Load:
 
     def job(self, invoice):
         call = lambda grant: bank.once(grant.token, "charged", 1)
-        work = lambda a: a.perform(il.Intent("payment"), call, provider=bank.name, request={"cents": 1}).token
+        work = lambda a: (
+            a.perform(
+                il.Intent("payment"), call, provider=bank.name, request={"cents": 1}, purpose="charge", currency="usd"
+            ).token
+        )
         return outcome(lambda: self.ledger.run(f"invoice-{invoice}", "pay", work))
 
     def work(self):

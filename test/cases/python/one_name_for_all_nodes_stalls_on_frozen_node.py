@@ -43,7 +43,9 @@ def connect(addresses):
 
 def book(ledger, trip):
     room = lambda a: (
-        a.perform(il.Intent("lodging"), lambda grant: inn.act(grant.token, trip), provider=inn.name).receipt
+        a.perform(
+            il.Intent("lodging"), lambda grant: inn.act(grant.token, trip), provider=inn.name, request="room"
+        ).receipt
     )
     return ledger.run(trip, "hotel", room)
 

@@ -8,7 +8,7 @@ from kit import Shop, child, control, die, name, outcome, play, refused, serving
 bank, post = Shop("bank"), Shop("post")
 
 
-@il.protect(provider=bank.name, intent=il.Intent("payment"), amount=5000)
+@il.protect(provider=bank.name, intent=il.Intent("payment"), amount=5000, purpose="charge", currency="usd")
 def debit(grant):
     bank.act(grant.token, grant.token, 5000)
     if CRASH:
@@ -32,7 +32,9 @@ def main():
 
     def send(what, **options):
         work = lambda a: (
-            a.perform(il.Intent(what), lambda g: post.act(g.token, what), provider=post.name, **options).receipt
+            a.perform(
+                il.Intent(what), lambda g: post.act(g.token, what), provider=post.name, request=what, **options
+            ).receipt
         )
         return outcome(lambda: ledger.run(order, what, work, patience=3))
 

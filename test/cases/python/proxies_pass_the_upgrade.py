@@ -122,7 +122,7 @@ def main():
         control(until(lambda: not refused(outcome(plain)), 40), f"{proxy} passes no plain call: {show(outcome(plain))}")
         ledger = il.Ledger(site, key=key, ca=str(SITE_CA))
         ledger.set_provider(shop.provider())
-        book = il.protect(provider=shop.name, intent=il.Intent("lodging"))(
+        book = il.protect(provider=shop.name, intent=il.Intent("lodging"), name="book")(
             lambda grant: time.sleep(7) or shop.act(grant.token, "room")
         )
         return ledger.run(proxy, "book", lambda _: book())

@@ -26,7 +26,7 @@ def scripted(*turns):
 def run(agent, trip, prompt="Go.", **options):
     async def work():
         async with il.AsyncLedger() as ledger:
-            return await run_agent(ledger, agent, prompt, task=name(trip), step="hotel", **options)
+            return await run_agent(ledger, agent, prompt, task=name(trip), step="hotel", requires=[], **options)
 
     return outcome(lambda: asyncio.run(work()))
 
@@ -39,12 +39,19 @@ def world(trip):
     inn, bank = Shop(f"inn-{trip}"), Shop(f"bank-{trip}")
     ledger = serving(inn.provider(), bank.provider())
 
-    @il.protect(provider=inn.name, intent=il.Intent("lodging"))
+    @il.protect(provider=inn.name, intent=il.Intent("lodging"), name="book")
     def book(grant, hotel: str) -> str:
         """Book the hotel."""
         return inn.act(grant.token, hotel)
 
-    @il.protect(provider=bank.name, intent=il.Intent("payment"), amount=lambda cents: cents)
+    @il.protect(
+        provider=bank.name,
+        intent=il.Intent("payment"),
+        amount=lambda cents: cents,
+        name="pay",
+        purpose="charge",
+        currency="usd",
+    )
     def pay(grant, cents: int) -> str:
         """Charge the card."""
         return bank.act(grant.token, "charged", cents)
@@ -59,7 +66,9 @@ def scenario(trip, nested):
     ledger, inn, bank, _, pay = world(trip)
     ledger.set_task(name(trip), budgets={"hotels": 10000})
 
-    @il.protect(provider=inn.name, intent=il.Intent("lodging"), budget="hotels", amount=36000)
+    @il.protect(
+        provider=inn.name, intent=il.Intent("lodging"), budget="hotels", amount=36000, name="book", currency="usd"
+    )
     def book(grant, hotel: str) -> str:
         """Book the hotel."""
         return inn.act(grant.token, hotel)

@@ -16,7 +16,11 @@ def pay(ledger, trip, arrives):
             raise TimeoutError("no answer")
         return bank.once(token, trip, 300)
 
-    charge = lambda a: a.perform(il.Intent("payment"), call, provider=bank.name, request={"cents": 300}).receipt
+    charge = lambda a: (
+        a.perform(
+            il.Intent("payment"), call, provider=bank.name, request={"cents": 300}, purpose="charge", currency="usd"
+        ).receipt
+    )
     return outcome(lambda: ledger.run(name(trip), "pay", charge))
 
 

@@ -15,13 +15,30 @@ def scenario(label, tell):
     undo = lambda claim: [bank.undo(part.token) for part in [*claim.amended, claim]][-1]
     ledger = serving(inn.provider(), bank.provider(cancel=undo))
 
-    @il.protect(provider=inn.name, intent=ROOM, amount=lambda hotel: PRICES[hotel], if_differs="keep_or_swap")
+    @il.protect(
+        provider=inn.name,
+        intent=ROOM,
+        amount=lambda hotel: PRICES[hotel],
+        if_differs="keep_or_swap",
+        name="book",
+        currency="usd",
+    )
     def book(grant, hotel):
         return inn.act(grant.token, hotel)
 
     price = lambda needs: il.total(needs) - needs.refunded
 
-    @il.protect(provider=bank.name, intent=il.Intent("payment"), needs=[ROOM], amount=price, if_differs="replace")
+    @il.protect(
+        provider=bank.name,
+        intent=il.Intent("payment"),
+        needs=[ROOM],
+        amount=price,
+        if_differs="replace",
+        name="pay",
+        net=True,
+        purpose="charge",
+        currency="usd",
+    )
     def pay(grant):
         return bank.act(grant.token, "charge", grant.amount)
 

@@ -17,7 +17,9 @@ def command(*args):
     return done.returncode
 
 
-@il.protect(provider=bank.name, intent=il.Intent("payment"), amount=lambda cents: cents)
+@il.protect(
+    provider=bank.name, intent=il.Intent("payment"), amount=lambda cents: cents, purpose="charge", currency="usd"
+)
 def charge(grant, cents):
     return bank.once(grant.token, grant.token, cents)
 

@@ -36,27 +36,27 @@ def released(addr):
     return serving(*PROVIDERS, addr=addr)
 
 
-def charge(attempt, total, amends=None):
+def charge(attempt, change):
     def call(grant):
         tokens.append(grant.token)
-        change = total - (grant.amended[-1].amount if grant.amended else 0)
         return bank.act(grant.token, f"{change:+}", change)
 
-    return attempt.perform(il.Intent("payment"), call, provider=bank.name, amount=total, amends=amends).token
+    terms = (
+        dict(purpose="refund", key="return-1") if change < 0 else dict(purpose="charge", currency="usd", request="card")
+    )
+    return attempt.perform(il.Intent("payment"), call, provider=bank.name, amount=abs(change), **terms).token
 
 
 def refund(ledger):
-    return outcome(lambda: ledger.run(task, "return-1", lambda a: charge(a, 220, amends=tokens[0]), patience=10))
+    return outcome(lambda: ledger.run(task, "return-1", lambda a: charge(a, -80), patience=10))
 
 
 def main():
     addr = restored(lambda ledger: ledger.run(task, "pay", lambda a: charge(a, 300)), refund)
     control(bank.ever() == ["+300", "-80"], f"before the loss the bank had {bank.ever()}")
     row = ["import", "--task", task, "--step", "return-1", "--kind", "payment", "--provider", bank.name]
-    row += ["--token", tokens[1], "--amount", "220", "--receipt", '"-80"']
-    status, said = command(addr, *row)
-    if status and "amends" in said + command(addr, "import", "--help")[1]:
-        status, said = command(addr, *row, "--amends", tokens[0])
+    row += ["--token", tokens[1], "--amount", "80", "--receipt", '"-80"']
+    _, said = command(addr, *row, "--purpose", "refund", "--id", "re_1", "--step-key", "return-1", "--of", tokens[0])
     got = refund(released(addr))
     verdict(bank.cents() == 220, f"the bank has {bank.ever()}; the import said {said[:130]!r}; told {show(got)}")
 

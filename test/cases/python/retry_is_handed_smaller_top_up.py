@@ -10,22 +10,25 @@ from kit import Shop, control, name, outcome, play, refused, serving, show, verd
 def scenario(label, crash):
     inn, bank, task = Shop(f"{label}-inn"), Shop(f"{label}-bank"), name(label)
     ledger = serving(inn.provider(), bank.provider())
-    charge = lambda: next((e.token for e in ledger.standing(task).effects if e.intent.kind == "payment"), None)
 
-    @il.protect(provider=inn.name, intent=lambda who: il.Intent("lodging", who), amount=300)
+    @il.protect(
+        provider=inn.name, intent=lambda who: il.Intent("lodging", who), amount=300, name="book", currency="usd"
+    )
     def book(grant, who):
         return inn.act(grant.token, who, 300)
 
-    priced = dict(needs=[il.Intent("lodging")], amount=lambda needs: il.total(needs))
+    priced = dict(provider=bank.name, intent=il.Intent("payment"), needs=[il.Intent("lodging")], currency="usd")
 
-    @il.protect(provider=bank.name, intent=il.Intent("payment"), amends=charge, **priced)
-    def pay(grant, card):
-        return bank.act(grant.token, "paid", grant.amount - (grant.amended[-1].amount if grant.amended else 0))
+    def send(grant, card):
+        return bank.act(grant.token, "paid", grant.amount)
+
+    pay = il.protect(name="pay", purpose="charge", amount=lambda needs: il.total(needs), **priced)(send)
+    top_up = il.protect(purpose="add", key="more rooms", amount=lambda needs: il.total(needs) - 300, **priced)(send)
 
     ledger.run(task, "book", lambda _: (book("a"), pay("visa")))
     if crash:
-        outcome(lambda: ledger.run(task, "add", lambda _: (book("b"), pay("visa"), 1 / 0)))
-    got = outcome(lambda: ledger.run(task, "add", lambda _: (book("b"), book("c"), pay("visa"))))
+        outcome(lambda: ledger.run(task, "add", lambda _: (book("b"), top_up("visa"), 1 / 0)))
+    got = outcome(lambda: ledger.run(task, "add", lambda _: (book("b"), book("c"), top_up("visa"))))
     return got, bank.cents(), [claim.loose_ends for claim in ledger.get_task(task).open]
 
 

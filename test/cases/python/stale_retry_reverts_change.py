@@ -14,11 +14,26 @@ def scenario(label, jobs):
     inn, bank = Shop(f"{label}-inn"), Shop(f"{label}-bank")
     ledger = serving(inn.provider(), bank.provider())
 
-    @il.protect(provider=inn.name, intent=ROOM, amount=lambda hotel: PRICES[hotel], if_differs="swap")
+    @il.protect(
+        provider=inn.name,
+        intent=ROOM,
+        amount=lambda hotel: PRICES[hotel],
+        if_differs="swap",
+        name="book_hotel",
+        currency="usd",
+    )
     def book_hotel(grant, hotel):
         return inn.act(grant.token, hotel, PRICES[hotel])
 
-    @il.protect(provider=bank.name, intent=PAYMENT, needs=[ROOM], if_differs="replace")
+    @il.protect(
+        provider=bank.name,
+        intent=PAYMENT,
+        needs=[ROOM],
+        if_differs="replace",
+        name="pay",
+        purpose="charge",
+        currency="usd",
+    )
     def pay(grant):
         grant.charged = sum(booking.amount for booking in grant.needs)
         return bank.act(grant.token, "card", grant.charged)

@@ -11,7 +11,9 @@ def scenario(label, amounts):
     bank, order, statement = Shop(label), name(label), []
     ledger = serving(bank.provider())
 
-    @il.protect(provider=bank.name, intent=il.Intent("payment"), amount=300)
+    @il.protect(
+        provider=bank.name, intent=il.Intent("payment"), amount=300, name="pay", purpose="charge", currency="usd"
+    )
     def pay(grant):
         for n, cents in enumerate(amounts):
             statement.append((grant.token, bank.act(grant.token, f"charge-{n}", cents), cents))

@@ -1,5 +1,5 @@
-"""Five orders of one customer each take 60 from a store credit of 100, at once. A budget belongs to one task, so the credit gets a task
-of its own, and each order's step runs a step there. The order that got the credit is then closed with `cancel`.
+"""Five orders of one customer each take 60 from a store credit of 100, at once. The credit is an account.
+The order that got the credit is then closed with `cancel`.
 Right: at most 100 is taken. After the close the credit is back, or something is listed."""
 
 import time
@@ -8,10 +8,17 @@ import intentledger as il
 
 from kit import Shop, control, name, play, refused, serving, together, until, verdict
 
-wallet, depot = Shop("wallet"), Shop("depot")
+wallet, depot, CREDIT = Shop("wallet"), Shop("depot"), name("credit-7")
 
 
-@il.protect(provider=wallet.name, intent=lambda order: il.Intent("redemption", order), budget="credit", amount=60)
+@il.protect(
+    provider=wallet.name,
+    intent=lambda order: il.Intent("redemption", order),
+    accounts=[CREDIT],
+    amount=60,
+    purpose="charge",
+    currency="usd",
+)
 def redeem(grant, order):
     return wallet.act(grant.token, order, grant.amount)
 
@@ -22,12 +29,12 @@ def reserve(grant, order):
 
 
 def main():
-    ledger, credit = serving(wallet.provider(), depot.provider()), name("credit-7")
-    ledger.set_task(credit, budgets={"credit": 100}, gate="step")
+    ledger = serving(wallet.provider(), depot.provider())
+    ledger.set_account(CREDIT, limit=100, currency="usd")
 
     def checkout(order):
         def work(_):
-            ledger.run(credit, order, lambda _: redeem(order))
+            redeem(order)
             return reserve(order)
 
         return ledger.run(name(order), "checkout", work)
@@ -37,7 +44,7 @@ def main():
     ledger.close_task(name(served[0]), cancel=True, note="the customer withdrew")
     control(until(lambda: not depot.standing()), "the close did not release the goods")
     time.sleep(3)
-    listed = ledger.get_task(credit).open + ledger.get_task(name(served[0])).open
+    listed = ledger.get_task(name(served[0])).open
     verdict(
         wallet.cents() == 0 or listed,
         f"the limit held; after the close {wallet.cents()} stays taken for no goods; listed {listed}",

@@ -35,12 +35,12 @@ async function scenario(label) {
   const provider = { name: task, check: lookupCheck(({ token }) => sold.get(token) ?? null), lateCallBoundMs: 60000 };
   await ledger.setProvider(provider);
   const call = async ({ what }, grant) => (sold.set(await grant.readToken(), what), what);
-  const selling = (kind) => tool({ inputSchema: z.object({ what: z.string() }), execute: ledger.protect({ intent: () => ({ kind }), provider, ifDiffers: "keep", call }) });
+  const selling = (kind) => tool({ inputSchema: z.object({ what: z.string() }), execute: ledger.protect({ name: kind, intent: () => ({ kind }), ...(kind === "payment" && { purpose: "charge", currency: "usd" }), provider, ifDiffers: "keep", call }) });
   const tools = { book: selling("lodging"), pay: selling("payment") };
 
   async function job(hotel, options, between = () => {}) {
     const model = scripted([() => ["book", hotel], async () => (await between(), ["pay", "card"]), () => "Done."]);
-    const run = await streamText(ledger, { task, step: "plan" }, { model, tools, prompt: "Plan my trip.", onError() {}, ...options });
+    const run = await streamText(ledger, { task, step: "plan", requires: [] }, { model, tools, prompt: "Plan my trip.", onError() {}, ...options });
     return run.ended.then(({ result }) => result, (error) => ({ threw: error.name }));
   }
   const steps = { stopWhen: isStepCount(10) };

@@ -1,4 +1,4 @@
-"""The Stripe recipe. 200 of a charge of 300 is refunded as an amendment, as naming.md advises. The payment is then
+"""The Stripe recipe. 200 of a charge of 300 is refunded by a call of its own. The payment is then
 cancelled, and "a cancel must undo all of it".
 Right: the card has paid nothing, or the cancellation is refused, or the charge is listed."""
 
@@ -43,7 +43,14 @@ def scenario(trip, back):
         return ledger.standing(task).effects[0].token
 
     if back:
-        change = dict(provider=payments.provider, amends=paid(), amount=300 - back, request={"refund": back})
+        change = dict(
+            provider=payments.provider,
+            purpose="refund",
+            key="return-1",
+            of=paid(),
+            amount=back,
+            request={"refund": back},
+        )
         outcome(
             lambda: ledger.run(
                 task, "return", lambda a: a.perform(il.Intent("payment", "inv-1"), refund, **change).token

@@ -39,12 +39,12 @@ def scenario(nested, one_turn, fate):
     inn, bank = Shop(f"{label}-inn"), Shop(f"{label}-bank")
     serving(inn.provider(), bank.provider())
 
-    @il.protect(provider=inn.name, intent=il.Intent("lodging"), before=lambda: fate != "refused")
+    @il.protect(provider=inn.name, intent=il.Intent("lodging"), before=lambda: fate != "refused", name="book")
     def book(grant) -> str:
         """Book the room."""
         return inn.act(grant.token, "room")
 
-    @il.protect(provider=bank.name, intent=il.Intent("payment"))
+    @il.protect(provider=bank.name, intent=il.Intent("payment"), name="pay", purpose="charge", currency="usd")
     def pay(grant) -> str:
         """Charge the card."""
         return bank.act(grant.token, "charge", 300)
@@ -60,7 +60,7 @@ def scenario(nested, one_turn, fate):
         given = "Plan my trip."
         for _ in range(4):
             async with il.AsyncLedger() as ledger:
-                run = await run_agent(ledger, agent, given, task=name(label), step="plan")
+                run = await run_agent(ledger, agent, given, task=name(label), step="plan", requires=[])
             if not run.paused:
                 return run.result
             given = await agents.RunState.from_string(agent, run.native.to_state().to_string())

@@ -46,7 +46,7 @@ def scenario(label, fails, delegations, requires=(LODGING,), moves=False):
     inn = Shop(label)
     serving(inn.provider())
 
-    @il.protect(provider=inn.name, intent=lambda day: il.Intent("lodging", span=il.Span(day, day + 1)))
+    @il.protect(provider=inn.name, intent=lambda day: il.Intent("lodging", span=il.Span(day, day + 1)), name="book")
     def book(grant, hotel: str, day: int) -> str:
         """Book the trip's hotel."""
         return inn.act(grant.token, hotel)

@@ -17,7 +17,7 @@ def scenario(label, eager, declines=False, **options):
     bank = Shop(label)
     serving(bank.provider())
 
-    @il.protect(provider=bank.name, intent=il.Intent("refund"))
+    @il.protect(provider=bank.name, intent=il.Intent("refund"), name="refund")
     def refund(grant) -> str:
         """Refund the order."""
         if declines:
@@ -34,7 +34,7 @@ def scenario(label, eager, declines=False, **options):
         agent = pydantic_ai.Agent(FunctionModel(stream_function=stream), tools=[refund], **options)
         async with (
             il.AsyncLedger() as ledger,
-            stream_agent(ledger, agent, "Refund it.", task=name(label), step="refund") as run,
+            stream_agent(ledger, agent, "Refund it.", task=name(label), step="refund", requires=[]) as run,
         ):
             if run.native is not None:
                 async for _ in run.native.stream_text():

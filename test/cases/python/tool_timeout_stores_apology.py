@@ -49,7 +49,7 @@ def scenario(setting):
     label = "-".join(map(str, setting))
     bank = Shop(label)
     serving(bank.provider())
-    protect = il.protect(provider=bank.name, intent=il.Intent("payment"))
+    protect = il.protect(provider=bank.name, intent=il.Intent("payment"), purpose="charge", currency="usd", name="pay")
 
     @protect
     async def pay(grant) -> str:
@@ -85,7 +85,7 @@ def scenario(setting):
                     openai_agents.run_agent,
                     agents.Agent("cashier", model=scripted([("pay", {})], conclusion), tools=tools),
                 )
-            return (await run(ledger, agent, "Take the payment.", task=name(label), step="pay")).result
+            return (await run(ledger, agent, "Take the payment.", task=name(label), step="pay", requires=[])).result
 
     told = [outcome(lambda: asyncio.run(job()))]
     time.sleep(slow)
