@@ -20,8 +20,6 @@ def pay(ledger, label, task, subject, file):
             send,
             provider=BANK.name,
             request={"cents": 300},
-            purpose="charge",
-            currency="usd",
             **money,
         ).receipt
 

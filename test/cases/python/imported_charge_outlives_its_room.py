@@ -61,6 +61,7 @@ def pay(ledger):
 def main():
     addr = restored(book, pay)
     row = ["import", "--task", task, "--step", "pay", "--kind", "payment", "--provider", bank.name]
+    row += ["--purpose", "charge", "--currency", "usd", "--request", '"card"']
     status, said = command(addr, *row, "--token", tokens[1], "--amount", "300", "--receipt", '"charged"')
     control(status == 0, f"the import said {said}")
     ledger = released(addr)

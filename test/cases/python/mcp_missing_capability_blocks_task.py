@@ -34,7 +34,9 @@ def upstream(label):
 def host(trip):
     inn = Shop(trip)
     command = [sys.executable, sys.argv[0], "upstream", trip]
-    return inn, Host(hotel_config("", inn, trip) | {"upstream": {"command": command}, "wait": "3s"})
+    config = hotel_config("", inn, trip) | {"upstream": {"command": command}, "wait": "3s"}
+    config["tools"]["book"]["asks_first"] = True
+    return inn, Host(config)
 
 
 def main():

@@ -50,6 +50,8 @@ def scenario(trip, failures):
         "provider": bank.name,
         "kind": "payment",
         "purpose": "charge",
+        "amount": "{args.cents}",
+        "decimals": 0,
         "currency": "usd",
         "done": [{"path": "status", "equals": "charged"}],
         "token": "reference",

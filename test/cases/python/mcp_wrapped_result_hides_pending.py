@@ -43,6 +43,8 @@ def scenario(trip, server, hotel):
         "provider": bank.name,
         "kind": "payment",
         "purpose": "charge",
+        "amount": "{args.cents}",
+        "decimals": 0,
         "currency": "usd",
         "done": [{"path": "status", "equals": "charged"}],
         "token": "reference",
