@@ -153,9 +153,12 @@ func (Source) EnumDescriptor() ([]byte, []int) {
 // What a caller states of one provider call. With a purpose, every amount in a Claim, Mark, Commit, finding or
 // report of that call is the call's own, never a total: 80 for a refund of 80. After the grant it is given without its sign.
 type Terms struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Purpose Purpose                `protobuf:"varint,1,opt,name=purpose,proto3,enum=intentledger.v1.Purpose" json:"purpose,omitempty"` // Without one, only currency may be set, and the ledger guesses the rest.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without one, only currency may be set. From cluster level 7 on, a claim needs one if its kind is "payment", or if
+	// it has both an amount and needs. Otherwise it is CONFLICT.
+	Purpose Purpose `protobuf:"varint,1,opt,name=purpose,proto3,enum=intentledger.v1.Purpose" json:"purpose,omitempty"`
 	// Such as "usd". Its case does not matter. A follow-up may leave it out, and any claim whose budget has one.
+	// From level 7 on, any other CHARGE or HOLD needs one, and so does a BOOK with an amount.
 	Currency string `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
 	// Names a follow-up among those of its purpose, such as the id of a return. Whichever step asks again is handed
 	// the first call, or is DIFFERS with another amount. REFUND and ADD need one. If that call has failed, it is granted anew.
@@ -164,7 +167,7 @@ type Terms struct {
 	// With CAPTURE: the provider gives up the rest of the hold. With ADD and of: the sale gives up what the intent leaves out.
 	ReleasesRest bool `protobuf:"varint,5,opt,name=releases_rest,json=releasesRest,proto3" json:"releases_rest,omitempty"`
 	// The amount already leaves out earlier refunds. Otherwise the ledger takes them off a CHARGE
-	// that has needs, and off a hold's captures.
+	// that has needs, and off a hold's captures. From level 7 on, such a claim must have priced_on, or it is CONFLICT.
 	Net bool `protobuf:"varint,6,opt,name=net,proto3" json:"net,omitempty"`
 	// Only in a Report, where key is the provider's id: the key that a step gave the call, if a restore has forgotten
 	// that. It is empty if the step gave none, and equal to key if no step made the call. A held ledger needs it.

@@ -22,7 +22,8 @@ export const file_intentledger_v1_money: GenFile = /*@__PURE__*/
  */
 export type Terms = Message<"intentledger.v1.Terms"> & {
   /**
-   * Without one, only currency may be set, and the ledger guesses the rest.
+   * Without one, only currency may be set. From cluster level 7 on, a claim needs one if its kind is "payment", or if
+   * it has both an amount and needs. Otherwise it is CONFLICT.
    *
    * @generated from field: intentledger.v1.Purpose purpose = 1;
    */
@@ -30,6 +31,7 @@ export type Terms = Message<"intentledger.v1.Terms"> & {
 
   /**
    * Such as "usd". Its case does not matter. A follow-up may leave it out, and any claim whose budget has one.
+   * From level 7 on, any other CHARGE or HOLD needs one, and so does a BOOK with an amount.
    *
    * @generated from field: string currency = 2;
    */
@@ -59,7 +61,7 @@ export type Terms = Message<"intentledger.v1.Terms"> & {
 
   /**
    * The amount already leaves out earlier refunds. Otherwise the ledger takes them off a CHARGE
-   * that has needs, and off a hold's captures.
+   * that has needs, and off a hold's captures. From level 7 on, such a claim must have priced_on, or it is CONFLICT.
    *
    * @generated from field: bool net = 6;
    */

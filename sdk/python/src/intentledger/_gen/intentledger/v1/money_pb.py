@@ -31,13 +31,15 @@ class Terms(Message[_TermsFields]):
 
     Attributes:
         purpose:
-            Without one, only currency may be set, and the ledger guesses the rest.
+            Without one, only currency may be set. From cluster level 7 on, a claim needs one if its kind is "payment", or if
+            it has both an amount and needs. Otherwise it is CONFLICT.
 
             ```proto
             intentledger.v1.Purpose purpose = 1;
             ```
         currency:
             Such as "usd". Its case does not matter. A follow-up may leave it out, and any claim whose budget has one.
+            From level 7 on, any other CHARGE or HOLD needs one, and so does a BOOK with an amount.
 
             ```proto
             string currency = 2;
@@ -63,7 +65,7 @@ class Terms(Message[_TermsFields]):
             ```
         net:
             The amount already leaves out earlier refunds. Otherwise the ledger takes them off a CHARGE
-            that has needs, and off a hold's captures.
+            that has needs, and off a hold's captures. From level 7 on, such a claim must have priced_on, or it is CONFLICT.
 
             ```proto
             bool net = 6;
