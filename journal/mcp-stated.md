@@ -38,3 +38,8 @@ A trial changed six test functions for that. Confirming once for each session wa
 ## What does not apply
 
 The proxy has no `rollback`. Each cancel is a step of its own, so no retry repeats it, and a model books again by reopening the step.
+
+## A wrong guess
+
+I took a budget's currency to be enough for the ledger too. But the proxy sets a task's budgets only once the ledger misses them, and the ledger asks for the currency first.
+So every task's first booking was refused when the two changes met. A call now carries the currency that the file gives its budget.

@@ -18,6 +18,9 @@ func (c *Config) validateStatedMoney(m *mistakes) {
 }
 
 func (c *Config) validateSale(m *mistakes, key string, t *tool) {
+	if currency := c.Currencies[t.Budget]; t.Purpose != "" && t.Currency == nil && currency != "" {
+		t.Currency = template{{text: currency}} // The ledger does not have the budget yet at a task's first call.
+	}
 	looksLikeCharge := sameName(t.Kind, paymentKind) || t.Amount != nil && t.Needs != nil
 	m.add(t.Purpose == "" && looksLikeCharge, key+".purpose",
 		`is needed for a payment, or an amount with needs: "charge" takes money, "hold" sets it aside, and "book" has a price that another call pays`)
