@@ -28,13 +28,55 @@ Each guess mended one pattern, and a generator found another: RU17, RU18, RU28 a
 
 - A call that is made twice in a row gets the same answer twice. At first that also caught a `replace` after an equal `keep`, and a replacement that came back after cancelling its own base.
 - The needs in a call's request do not say which loss cancelled its effect, since a call may keep a charge that was made for other needs. The effect's own grant does.
-- A step that charges, is declined its hotel and cancels the charge does not mean to repeat that cancel (R403). The book now forgets that sale.
+- A step that charges, is declined its hotel and cancels the charge does not mean to repeat that cancel (R403). The book then forgot that sale, by a guess that is now [stated](rollback.md).
   Dropping the whole book brought RU34 back (R410), and looking only at the last act missed a rollback that ends with a mail (R408).
 - A price that differs is a repeat only if its needs or refunds differ, and needs by token count as much as those by intent (R401, R402).
 
+## Equal calls get equal answers
+
+The first book left some answers out, and guessed around the gaps. Three rounds of fixes to those guesses each bred new bugs, and five were open in 0.8.0: R716, R718, R719, R730 and A717.
+[The exhaustive check](exhaustive-check.md) then showed 7,672 wrong runs of 412,370, most of them in two families that no tester had reported:
+
+- **A caught refusal is granted in the retry.** A refund is UNMET, the step charges and dies, and its retry makes the refund.
+- **A retry's Amex is told that it was charged, when the Visa was.** A priced call passed for a repeat at any price, so two cards could not be told apart.
+
+| Option | Result |
+| --- | --- |
+| One more guess for each bug | R719's fix brought R720, which lost money, and was undone. |
+| Record every answer, and compare calls exactly | Chosen. 7,672 wrong runs became 0, and 22,290 needless refusals or other words became 6. The code is no shorter, but it has one invariant that can be checked. |
+
+What that took:
+
+- **The book has refusals, second asks and half-done replacements too.** That deleted the rule about a call made twice in a row.
+- **A priced call is shown the needs that it had,** and what had been refunded then. So its request comes out the same, and "a repeat at any price" is gone. A client that prices without the dry run is told to price again.
+- **A decline or refusal is given again only if the step has since changed what it was judged on.** Otherwise a provider that relents would never be asked.
+- **A retry that leaves the book is judged by what stands,** with none of the older guesses. Without a book, a capture of a sale that the step has replaced is now DRIFT, where it was handed a capture that had gone.
+
+### What the first trial got wrong
+
+- **It told a pricing run from its copy by a `seq` that no SDK sent.** Its check's worker sent one. With the real SDKs, one UNMET would have been replayed for the whole attempt. Now only a pricing run with a `seq` is booked, and the SDKs send one.
+- **It set a mark while folding an attempt's end,** so facts of 0.8.0 would have folded to another task. The mark is now a note of its own, from level 7 on.
+- **It had no rival and no provider that relents.** With those, a refused capture was made on the hold that its step placed later (RT1).
+- **It counted a run as a mere refusal if the second retry ended right,** although that retry had booked and cancelled a room again. Counted as wrong, that was 46 of 704,615 runs at four calls (RT2).
+
+At level 6 the new entries are not written, since 0.8.0 could not fold them. So a step that fails during a rolling upgrade can still have its caught refusal granted.
+
+## A full book
+
+A full book used to answer nothing, so the retry of a step with 1,000 changes made them all again.
+
+| Option | Result |
+| --- | --- |
+| Refuse every call that would be booked | A loop of 3,000 charges with needs, or of reworded mails, is ordinary work. |
+| Refuse every change | So is cancelling 3,000 bookings of other steps. |
+| Go on answering, and refuse only a change of the step's own work | Chosen. A call that was not booked is judged by what stands, and that is right while the step leaves its effect and needs alone. |
+
+The check runs with a book of one or two calls (`-every.book`). The refusal was CONFLICT at first, which programs catch and go on from: 2,362 of 79,293 sampled runs ended otherwise. As `invalid_argument`, 74 of 123,448 did, because a change that began in the last free
+entry was booked by half. With a tenth more room, none of 205,282 does. What stays: past 1,100 calls a caught refusal is not recorded, and a retry judges it anew.
+
 ## Cost
 
-A note of about 50 bytes for each booked call, and cluster level 6. A retry that stops short of its step's earlier work is refused once.
-The old guesses remain for turns, for reworded calls and for steps that began below level 6.
+A note of about 50 bytes for each booked call or refusal, and one for each failed attempt of a step that has a book. A retry that stops short of its step's earlier work is refused once.
+The old guesses remain for turns, and for calls that stand alone.
 
-Tests: `retries_test.go` and `testdata/scenarios/retrace.txt`, in `internal/server/ledger`.
+Tests: the exhaustive check, `retries_test.go`, `long_steps_test.go` and `testdata/scenarios/retrace.txt`, in `internal/server/ledger`.

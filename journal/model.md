@@ -246,3 +246,8 @@ At first 82 of 2,000 trips disagreed. The ledger was wrong in these:
 The model has no call book, so a retry's claim that one may answer is not sent at level 6. `retries_test.go` compares such retries with crash-free runs.
 Seed 14896 is not settled: a replacement begins to cancel a disputed amendment, and its copy is then CONFLICT.
 Of 10,000 fresh trips from seed 50,000, seven disagreed at level 6. None of those is traced.
+
+## Level 7
+
+Each seed now runs at levels 6 and 7. With the new call book, 16 of 2,000 trips disagreed at level 7, and in each the model had the old rule. It learned that a `Finish` which is DRIFT lists a step that gives up, and that a call with another request or other needs is no repriced repeat.
+It also keeps back a claim like one that an earlier attempt was refused. At level 7 its traffic states each call as a booking, which is what the ledger had taken them for. With its charges stated as charges, 35 trips disagreed over a rule that it lacks: a new charge that drops a need is listed.

@@ -9,3 +9,5 @@ A model tester found it. A step charges, finds no room, cancels the charge and r
 **Fix.** Commit 291740c3, after which the script passes.
 
 Test: `test/finds/new-rules/retry_is_handed_the_charge_that_it_undid.py`.
+
+That fix guessed at a rollback. The caller now [states it](../rollback.md), and so does the script.

@@ -9,3 +9,5 @@ A model tester found it on real nodes. A step refunded two returns, and raised a
 **Fix.** Such a step is listed again, as it was when its retries were DRIFT. The ledger cannot tell it from one with a fallback. Asking again after the other refund makes the call anew.
 
 **Test.** `declined_changes.txt` among the ledger's scenarios.
+
+**The limit.** Each retry is still told of that decline, so the step stalls, and is listed. To refund returns independently, give each its own step, or ask for the declined one again after the others.

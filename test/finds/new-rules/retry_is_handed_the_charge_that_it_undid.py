@@ -16,7 +16,7 @@ def scenario(rig):
         for hotel in "ritz", "savoy":
             with contextlib.suppress(il.NotPerformed):
                 return [charge.receipt, trip.call(attempt, "lodging", "book", hotel, 300).receipt]
-        attempt.cancel(charge.token)
+        attempt.cancel(charge.token, rollback=True)
         raise LookupError("no room")
 
     if not CONTROL:

@@ -267,11 +267,7 @@ def judge_one(addr, before, calls, cuts):
             trip.wrong = f"the retry is {trip.ended}"
         elif sorted(s for s in trip.books if s[2]) != sorted(s for s in free.books if s[2]):
             trip.wrong = "other sales stand"
-        elif (
-            not OTHER
-            and trip.books != free.books
-            and not any("cancel" in c or c["purpose"] == "RELEASE" for c in calls)
-        ):  # Or it may be a rollback.
+        elif not OTHER and trip.books != free.books:
             trip.wrong = "a sale is made again"
     return trip.wrong and trip.wrong + ", unlisted" * (not trip.listed), f"{'; '.join(trip.told)}; books: {trip.books}"
 

@@ -1,0 +1,38 @@
+# Loops
+
+A job pays four sellers, and the bank declines the second. In 0.8.0 its retry never paid that seller. Either the step stalled for ever, or it finished with nothing listed. There were two causes.
+
+- **The drift guard** refuses a new claim until the retry has accounted for every inherited effect of its kind. Item 2 always comes before items 3 and 4.
+- **`Finish` forgave the failure** once the caller kept an effect that had been in the way. TypeScript reported every repeat as kept, and Python did so under `keep`. So item 3 excused item 2.
+
+In [the exhaustive check](exhaustive-check.md), 5,752 of 40,590 loops of three items finished without one. Now none does.
+
+## Letting item 2 go first
+
+| Option | Result |
+| --- | --- |
+| Guess: a claim may go first if an earlier attempt was granted that very slot in vain, beside effects of other subjects | It paid all four sellers. But a step that was declined seat 12A and took 14C got both seats, where 0.8.0 refuses. A new item in the list still stalled. |
+| Never owe an effect that has nothing to undo | A mailing went on after a holder had left, but a respelled recipient got two mails, unlisted. It does nothing for payouts. |
+| The caller sets `in_loop` | Chosen. The fallback stays DRIFT, and that refusal names the option. |
+
+A stated call is held up only by owed effects of its own subject, so a retry that wants June for May is still refused. It finds those in the index of slots. To filter the owed effects instead would read 2,700 claims for each declined item of a loop of 3,000.
+An import with no step still holds a loop up, since no `Finish` would ask for it.
+
+The price is that a loop whose retry respells a subject makes that item twice. Its `Finish` is then DRIFT, and the step is listed.
+I first listed only the attempt that had gone past owed effects. The check showed that the next retry, which only repeats, took the step off the list again. So a `Finish` that is DRIFT counts too.
+
+## Losing no item
+
+An effect makes no other slot good if one of the attempt's calls asked for that effect's own slot. That holds whether or not the loop is stated.
+
+The first trial kept an exception for one subject: a retry that is refused June and then asks for May has gone back to its first choice. But a loop over one person's dates with a new date in it makes the same requests, and lost that date.
+A first attempt that fails June and books May is UNMET too. So the exception now holds only for an attempt with turns, whose model has read the refusal. Other callers keep May by adopting it.
+
+## 3,000 items
+
+A loop of 3,000 items with 300 declines failed its first `Finish` as invalid. A `Finish` took 2,000 outcomes, because each failure was compared with each later success.
+The SDKs shorten a long list, but Python's kept every success of a failure's kind, and no shortening helps a reworded loop, which has two outcomes for each item.
+
+The ledger now indexes the successes by subject and token, and takes 50,000 outcomes. It gives up after two million comparisons, which only calls that share a subject can reach.
+
+Tests: `every_loop_test.go`, `long_steps_test.go` and `testdata/scenarios/loops.txt`, in `internal/server/ledger`.
