@@ -1,7 +1,7 @@
 """A step books the Ritz, replaces it with the Savoy, tests a card by a hold and its release, and fails.
 
-Right: the first retry with the same calls finishes. It moves no room and leaves nothing held or listed. It may test the
-card once more, since until then it sends just what a retry does that wants the hold anew. That one must get it.
+Right: the first retry with the same calls finishes. It makes no call, and leaves nothing held or listed.
+If the release is a stated rollback, a retry that wants the hold anew must get it.
 The control leaves out the release."""
 
 from kit import CONTROL, FAIL, main, shop
@@ -11,8 +11,9 @@ def scenario(rig):
     worker = rig.worker("python")
     calls = [shop.book("ritz", 300), shop.book("savoy", 450, if_differs="replace"), shop.card("hold", 900)]
     release = [] if CONTROL else [shop.card("release")]
-    for trip, ending, anew in ("tests", release, ["hold", "release"]), ("keeps", [], ["hold"]):
-        worker.run(trip, "arrange", *calls, *release, FAIL)
+    rollback = [] if CONTROL else [shop.card("release", rollback=True)]
+    for trip, first_ending, ending, anew in ("tests", release, release, []), ("keeps", rollback, [], ["hold"]):
+        worker.run(trip, "arrange", *calls, *first_ending, FAIL)
         sends = len(rig.shop.sends)
         finished = worker.run(trip, "arrange", *calls, *ending)["ok"]
         new = [call["purpose"] for call in rig.shop.sends[sends:]]
