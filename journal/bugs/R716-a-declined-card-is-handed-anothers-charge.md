@@ -8,4 +8,4 @@ A model tester found it on real nodes. A swap to a Visa was declined. The step a
 
 **Fix.** A retry's priced call is shown the needs that it had the first time, and must then be equal. See [the call book](../call-book.md#equal-calls-get-equal-answers).
 
-**Test.** R716 in `declined_totals.txt`, and the exhaustive check. `test/finds/new-rules/declined_card_is_handed_anothers_charge.py` is the find.
+**Test.** R716 in `declined_totals.txt`, and the exhaustive check.

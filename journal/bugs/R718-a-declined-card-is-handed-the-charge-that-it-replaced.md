@@ -9,4 +9,4 @@ The retry's Visa is answered as made, although nothing is paid. 0.7.0 is right.
 
 **Fix.** That rule is gone. The call book has each answer, and compares calls exactly.
 
-**Test.** The exhaustive check, as "a call is handed another's effect". `test/finds/new-rules/declined_card_is_handed_the_charge_it_replaced.py` is the find.
+**Test.** The exhaustive check, as "a call is handed another's effect".

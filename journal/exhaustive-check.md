@@ -1,0 +1,67 @@
+# The exhaustive check of retries
+
+Up to 0.8.0 the rules for retries were tested by scenarios and by random programs. Each release's testers then found about 100 more bugs, a third of them bred by earlier fixes. Nothing said when the rules were finished.
+
+The check draws nothing. It runs every program of a few calls on the real rules, with every way for an attempt to fail. Its judges are the providers' own books and what the caller was told.
+**A new bug in these rules gets a call or a failure in the check before it gets a fix.** The calls are listed in `every_call_test.go`, in `internal/server/ledger`.
+
+    go test ./internal/server/ledger -run Exhaustive -v                   # programs of 2 calls
+    go test ./internal/server/ledger -run Exhaustive -v -every.calls 3    # as in CI
+
+## What it runs
+
+A program is made of 26 calls, which book, charge, hold, capture, release, add, refund and cancel. Seven are declined. It runs after three pasts: nothing, a room, and a paid room.
+It catches declines and refusals, and goes on. So the counts below are no rates of real use.
+
+An attempt dies or raises between any two calls, or dies after a replacement has made room, before its provider hears, or after its provider has acted.
+
+| Test | What happens before the retry | The retry must |
+| --- | --- | --- |
+| Program | Nothing | Be told the same, and leave the same calls and books, as a run with no failure |
+| Other retry | The program is exchanged for any other, with or without the call book | Be refused, or told the truth |
+| Provider relents | Declined calls now succeed | End as a run in which some of them succeeded, in their place or later |
+| Rival | Another step makes any one call | Be refused, or end as a run with that call before, among or after its own |
+| Late confirmations | Webhooks confirm every call, again and again | Make the same calls as a run with no failure |
+| Lost sale | A provider ends any sale, before any call of the retry | Be refused, or told the truth |
+| Rollback | The attempt undoes its sales, with or without stating that, and may die half way | Finish anew, or be told of the option |
+| Loop | A list has declined items, gains or loses one, and may have a fallback beside it | Make each item once, or not finish. Never hold both choices. |
+
+A run is *wrong* if it breaks that, whether or not its task is listed, and the test then fails. It is *safe* if it is only refused or listed for no good reason.
+
+## Results
+
+| Scope | Runs | Wrong in 0.8.0's rules | Wrong now | Safe now | Core-minutes |
+| --- | --: | --: | --: | --: | --: |
+| 3 calls, one failure | 412,370 | 7,672 | 0 | 6 | 4 |
+| 3 calls, two failures | 3,577,217 | Not run | 0 | 72 | 30 |
+
+The other tests at 3 calls have no wrong run: 258,028 with a provider that relents, 260,640 with a rival, 412,370 with late confirmations, 224,288 with a lost sale, 145,080 with a rollback and 127,260 loops of four items.
+
+It fails without each cure. At two calls, or three items:
+
+| Without | Wrong runs |
+| --- | --- |
+| [The call book's cures](call-book.md#equal-calls-get-equal-answers) | 87 of 10,860 programs, and 168 of 86,112 other retries |
+| [The stated rollback](rollback.md), with the guess in its place | 22 of 10,860 |
+| [The cures for loops](loops.md) | 13,372 of 40,590 |
+| The fix of RT1, at three calls | 42 of 260,640 with a rival |
+| The fix of RT2, at four calls | 46 of 704,615 sampled |
+
+## The safe runs that stay
+
+- A refund's second ask is handed its first receipt, where the first attempt was told UNMET because the charge had gone.
+- A provider relents, so a follow-up that was UNMET can now be made. It is DRIFT over a booking that the program only repeats later, and the step is listed.
+- Three failed calls in a row, two of them in one slot, can leave the retry DRIFT in the same way.
+
+## Wrong guesses
+
+- **The first trial's judge was too kind twice.** It excused any repeated call in a program that might have rolled back, and any run whose second retry ended right. Those hid the rollback guess and RT2.
+- **Its worker was kinder than the SDKs,** since it sent a `seq` with each pricing run. A check of the rules holds only for clients that send what its worker does.
+- **The first judges of a rival and of a provider that relents were too strict.** A retry makes a relented call after calls that came after it, a caller who is told STALE may ask again, and a half-done replacement frees a slot for the rival.
+  The runs with no failure now allow for each. A program whose cancel depends on a declined call is held only to the truth.
+
+## Cost, and what it lacks
+
+A run takes about 0.5 ms of one core, nearly all of it in the rules. `-every.parts` and `-every.part` deal a scope out to several machines.
+
+It has no parallel calls, real turns, approvals, budgets, accounts, imports or restores. `-every.reopen` stores and reads the task between attempts, and `-every.book` shrinks the call book. Neither is set in CI.
