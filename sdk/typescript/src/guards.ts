@@ -24,7 +24,8 @@ interface Running {
   readonly flight: Flight;
   /** Those of a batch, or one. */
   readonly plans: readonly Plan[];
-  hasYes: boolean;
+  /** Each settles once its question has a yes. */
+  readonly asks: Promise<void>[];
 }
 
 /** The ledger's limit on the calls of a question. */
@@ -56,32 +57,38 @@ export class Guards {
 
   /** Returns if the guard lets its call go. */
   async run(flight: Flight, work: Pick<Effect<unknown>, "before">, plans: readonly Plan[]): Promise<void> {
-    const guard = { life: this.life, flight, plans, hasYes: false };
+    const guard: Running = { life: this.life, flight, plans, asks: [] };
     const answer = await abortable(running.run(guard, async () => await work.before?.(this.attempt)), flight).catch((cause: unknown) => {
       // Bare, it could pass through an enclosing call and void that one's claim.
       throw cause instanceof Declined ? notPerformed(cause) : cause;
     });
+    await Promise.all(guard.asks); // The guard may not have awaited one.
     // A guard that passes a person's answer on must not let a no through, however that is spelt.
     if (answer === false) throw notPerformed(new Declined("it was not approved"));
     if (answer !== true && answer !== undefined) throw invalid(`before must return true, false or nothing, not ${answer === null ? "null" : `this ${typeof answer}`}`);
-    if (!toolCallOf(this.life)) flight.guard = this.#approved.length > 0 && !guard.hasYes ? Guard.ASKED_NOBODY : Guard.PASSED;
+    if (!toolCallOf(this.life)) flight.guard = this.#approved.length > 0 && guard.asks.length === 0 ? Guard.ASKED_NOBODY : Guard.PASSED;
   }
 
   async pause(key: string): Promise<never> {
     if (running.getStore()?.life === this.life) throw invalid("a guard cannot pause: have it call attempt.ask(key) in every run, which returns once its own call has a yes");
-    return this.#pause(key);
+    return this.#pause(key, [], this.#approved);
   }
 
   async ask(key: string): Promise<void> {
     const guard = running.getStore();
     if (guard?.life !== this.life) throw invalid("ask is for the `before` of a call. To ask about a whole step, use pause");
+    const answered = this.#ask(guard, key);
+    guard.asks.push(answered);
+    return answered;
+  }
+
+  async #ask(guard: Running, key: string): Promise<void> {
     const slots = await Promise.all(guard.plans.map((plan) => this.#priced(guard.flight, plan)));
     const name = sha256(JSON.stringify([key, ...slots.map((slot) => digestOf(slot, slot.intent, slot.terms))]));
     if (!this.#approved.includes(name)) {
       await this.#refuseIfOutdated(guard);
-      await (this.#asking ??= this.#pause(key, guard.plans, json.encode({ approved: [...this.#approved, name] })));
+      await (this.#asking ??= this.#pause(key, guard.plans, [...this.#approved, name]));
     }
-    guard.hasYes = true;
     guard.flight.approved = slots[0];
   }
 
@@ -98,8 +105,9 @@ export class Guards {
     }
   }
 
-  async #pause(key: string, asked: readonly Plan[] = [], memo?: Uint8Array): Promise<never> {
+  async #pause(key: string, asked: readonly Plan[], approved: readonly string[]): Promise<never> {
     const { life } = this;
+    const memo = approved.length > 0 ? json.encode({ approved }) : undefined;
     const { turn } = await life.fly(undefined, async (flight) => {
       await this.journal.flush(flight);
       // The calls beside it are named too, or the ledger would take one that overtakes it for a change of mind.

@@ -140,3 +140,19 @@ test("a guard that pauses is refused in its first run, and so is a question outs
   await assert.rejects(run((a) => a.perform(asking("Ann", { before: () => setTimeout(1).then(() => a.pause()) }))), { code: "invalid", message: /cannot pause/ });
   await assert.rejects(run((a) => a.ask("May I?")), { code: "invalid", message: /use pause/ });
 });
+
+test("a guard that forgets to await its question lets nothing go", async () => {
+  const { sent, asking, run } = await open();
+  const forgetful = asking("Ann", { before: (attempt) => void attempt.ask("May I?").catch(() => undefined) });
+  const { approval } = await questionOf(run((a) => a.perform(forgetful)));
+  assert.deepEqual(sent, []);
+  await run((a) => a.perform(forgetful), { approval });
+  assert.deepEqual(sent, ["Ann"]);
+});
+
+test("a question about the whole step does not lose the yes to an earlier call", async () => {
+  const { sent, asking, run } = await open();
+  const work = (isSignedOff: boolean) => (a: Attempt) => a.perform(asking("Ann")).then(() => isSignedOff || a.pause("Sign off?"));
+  const { approval, key } = await questionOf(run(work(false), { approval: (await questionOf(run(work(false)))).approval }));
+  assert.deepEqual([key, await run(work(true), { approval }), sent], ["Sign off?", "done", ["Ann"]]);
+});
