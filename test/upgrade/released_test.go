@@ -21,7 +21,7 @@ func lastAndThis(t *testing.T) (last, this build) {
 	if *lastRelease == "" {
 		t.Skip("it needs the last release: run .ci/released")
 	}
-	return build{filepath.Join(*lastRelease, "intentledger"), "0.7.0", 5}, build{clustertest.Binary(t, "intentledger"), release.Version(), release.Level}
+	return build{filepath.Join(*lastRelease, "intentledger"), "0.8.0", 6}, build{clustertest.Binary(t, "intentledger"), release.Version(), release.Level}
 }
 
 func startNodes(t *testing.T, b build, o localcluster.Options) (nodes []*node, addrs []string) {
