@@ -77,7 +77,7 @@ func (g *agent) begin(r *v1.BeginRequest) *v1.BeginResponse {
 	if g.reopens && g.reopen == 0 || undoneUnfinished(result) {
 		g.reopen = undoneAt
 	}
-	g.done = g.done || began.GetDone() || refusedAsClosed(result) || undoneAt > g.reopen
+	g.done = g.done || began.GetDone() || isDoneOtherwise(r, result) || refusedAsClosed(result) || undoneAt > g.reopen
 	if began.GetAttempt() == nil {
 		return nil
 	}
@@ -181,6 +181,9 @@ func (w *world) claimFor(a *v1.Attempt, o *order) *v1.ClaimRequest {
 	if o.slot.from != o.slot.to {
 		r.Intent.Span = &v1.Span{From: o.slot.from, To: o.slot.to}
 	}
+	if o.slot.kind == "payment" {
+		r.Terms = &v1.Terms{Purpose: v1.Purpose_PURPOSE_CHARGE, Currency: "usd"}
+	}
 	if o.trip.limit != 0 {
 		r.Budget = budgetName
 	}
@@ -190,7 +193,15 @@ func (w *world) claimFor(a *v1.Attempt, o *order) *v1.ClaimRequest {
 func (g *agent) claimRequest(o *order) *v1.ClaimRequest {
 	r := g.claimFor(g.attempt, o)
 	r.WorkerTimeMs, r.Strict = g.workerMs(g.clock), g.chance(0.5)
+	r.InLoop = o.slot.subject != "" && g.loops()
 	return r
+}
+
+// loops and rollsBack say whether a request states that. They throw no dice, so that each seed keeps its faults.
+func (g *agent) loops() bool { return g.serial%4 == 0 }
+
+func (g *agent) rollsBack(how v1.Resolution) bool {
+	return how == v1.Resolution_RESOLUTION_CANCEL && g.serial%3 == 0
 }
 
 // change cancels a booking, and books another of its kind on a day that nothing else wants.
@@ -305,10 +316,12 @@ func (g *agent) resolve(c *v1.Claim, provisional bool) {
 		return
 	}
 	g.seq++
-	result := g.send(&v1.ResolveRequest{
+	r := &v1.ResolveRequest{
 		Attempt: g.attempt, Token: c.Token, Seq: g.seq, WaitMs: g.waitMs(), Provisional: provisional,
 		Resolution: pick(g.dice, v1.Resolution_RESOLUTION_ADOPT, v1.Resolution_RESOLUTION_CANCEL),
-	})
+	}
+	r.Rollback = g.rollsBack(r.Resolution)
+	result := g.send(r)
 	if result.GetResolve() != nil && c.Step != g.step {
 		g.count("agent: resolved another step's claim")
 	}

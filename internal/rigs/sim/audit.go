@@ -61,7 +61,7 @@ func (w *world) unsettledClaim() string {
 		task := w.model.task(t.task)
 		for _, c := range task.Read(wire.OpOf(&v1.GetTaskRequest{Task: t.task})).GetGetTask().GetOpen() {
 			if len(c.LooseEnds) == 0 || slices.ContainsFunc(c.LooseEnds, func(end v1.LooseEnd) bool { return !w.staysListed(c, end) }) {
-				return sprintf("%v is not settled", c)
+				return sprintf("%v is not settled: %s", c, c.Why)
 			}
 		}
 		if what := w.unfinishedClosure(task); what != "" {
@@ -82,10 +82,11 @@ func (w *world) staysListed(c *v1.Claim, end v1.LooseEnd) bool {
 	switch end {
 	case v1.LooseEnd_LOOSE_END_CANCEL_REFUSED:
 		return c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE || order.provider.books[c.Token].firm
-	case v1.LooseEnd_LOOSE_END_UNFOUNDED: // A trip's payments state no needs, so any earlier booking that has gone lists one.
+	case v1.LooseEnd_LOOSE_END_UNFOUNDED: // A trip's payments state no needs, so any booking that it may be for lists one by going.
 		return order.slot.kind == "payment" && isSettled(c.State) && slices.ContainsFunc(order.trip.bookings, func(b *booking) bool {
 			gone := w.model.task(c.Task).Claim(b.token)
-			return b.slot.kind != "payment" && b.cancelled && gone.GetCommitSeq() != 0 && gone.GetFence() < c.Fence
+			paidInAdvance := c.CommitSeq == 1 && gone.GetStep() == c.Step
+			return b.slot.kind != "payment" && b.cancelled && gone.GetCommitSeq() != 0 && (gone.GetFence() < c.Fence || paidInAdvance)
 		})
 	}
 	return false

@@ -7,6 +7,11 @@ const firstJoinedSeed = 12_000_000_000
 
 func (w *world) joins() bool { return w.result.Seed >= firstJoinedSeed }
 
+// isDoneOtherwise reports whether a Begin is told that its step has finished, with another call than the one that it brings.
+func isDoneOtherwise(r *v1.BeginRequest, result *v1.Result) bool {
+	return r.Claim != nil && reasonOf(result) == v1.Reason_REASON_DIFFERS
+}
+
 // runOneCall is a step of one call, as the SDKs run it. Its claim starts unread wherever a check would repeat the call.
 func (g *agent) runOneCall(begin *v1.BeginRequest) {
 	o := g.choose(nil)

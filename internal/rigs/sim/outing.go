@@ -235,8 +235,12 @@ func (g guide) claimFor(e *errand) *v1.ClaimRequest {
 	if e.needs != "" {
 		needs = []*v1.Need{{Intent: &v1.Intent{Kind: e.needs}}}
 	}
+	var terms *v1.Terms
+	if e == payForOuting {
+		terms = &v1.Terms{Purpose: v1.Purpose_PURPOSE_CHARGE, Currency: "usd"}
+	}
 	return &v1.ClaimRequest{
-		Attempt: g.attempt, ClaimId: g.unique("c"), Intent: e.intent.CloneVT(), Provider: kioskName, Needs: needs,
+		Attempt: g.attempt, ClaimId: g.unique("c"), Intent: e.intent.CloneVT(), Provider: kioskName, Needs: needs, Terms: terms,
 		IfDiffers: v1.IfDiffers_IF_DIFFERS_KEEP, AmountIsZero: true, WaitMs: pick[uint32](g.dice, 0, 300, 1000),
 	}
 }

@@ -190,6 +190,11 @@ func (p *promises) beginning(r *v1.BeginRequest) func(*v1.Result) {
 			if !undoneUnfinished(result) {
 				s.ended = max(s.ended, result.GetError().Refusal.Finish)
 			}
+		case isDoneOtherwise(r, result):
+			p.count("joined: a finished step has made another call")
+			if len(s.finishers) == 0 {
+				p.fail(checkDurable, "nobody has finished %s/%s, and yet Begin is answered %v", r.Task, r.Step, result)
+			}
 		case before.done:
 			p.fail(checkDurable, "%s/%s was done, and yet Begin is answered %v", r.Task, r.Step, result)
 		case began == nil:

@@ -79,7 +79,8 @@ func (a *actor) planTours() {
 		t := &tour{world: a.world, task: a.unique("tour"), limit: pick[int64](a.dice, 200, 400, 2000), tokens: map[string]*tokenRecord{}}
 		t.deadline, t.began = deadlineOf(a.result.Seed, len(a.tours)), a.now
 		a.ask(&v1.SetTaskRequest{
-			Task: t.task, Gate: pick(a.dice, v1.Gate_GATE_TASK, v1.Gate_GATE_STEP), Budgets: map[string]int64{budgetName: t.limit}, Deadline: t.deadline,
+			Task: t.task, Gate: pick(a.dice, v1.Gate_GATE_TASK, v1.Gate_GATE_STEP), Deadline: t.deadline,
+			Budgets: map[string]int64{budgetName: t.limit}, Currencies: map[string]string{budgetName: "usd"},
 		})
 		a.tours = append(a.tours, t)
 		if a.closes && a.chance(0.5) && !t.cancelsWhenOverdue() {
@@ -294,13 +295,13 @@ func (t *tour) judgeCancel(d *deal, c *v1.Claim) {
 	}
 }
 
-// askedByEarlierPart reports whether a cancel of an earlier part of a sale reaches a deal. It goes through a charge's captures and refunds,
+// askedByEarlierPart reports whether a cancel of an earlier part of a sale reaches a deal. It goes through a charge's additions and refunds,
 // and through the one amendment that it adopts: one whose Commit never landed, and that nobody had seen committed when the cancel was sent.
 func (t *tour) askedByEarlierPart(d *deal) bool {
 	for adopted := d; d.how == v1.Succession_SUCCESSION_AMEND; d = t.deal(d.base) {
-		base, record := t.deal(d.base), t.token(d.token)
+		record := t.token(d.token)
 		askedAt := t.token(d.base).cancelSentAt
-		settles := d.vendor == t.bank && d.price <= base.price
+		settles := d.vendor == t.bank
 		wasFound := d == adopted && !record.commitLanded && (record.committedAt == 0 || record.committedAt >= askedAt)
 		if !settles && !wasFound {
 			return false

@@ -97,6 +97,10 @@ func (t *tour) auditBooks(standing *v1.GetStandingResponse, state *v1.GetTaskRes
 		case c == nil:
 		case forPerson && s.partlyFailed():
 			t.count("tour: a failed amendment listed")
+		case d.vendor == t.bank && t.lastCommitted(s).failed: // The part that failed still stands for its sale, and is out of the total.
+			if c.Token != t.lastCommitted(s).token || c.Amount != d.price {
+				t.fail(checkStanding, "%v has %s at %d, since a later part has failed; the ledger has %v", d.vendor, d.token, d.price, c)
+			}
 		case c.Token != d.token || c.Amount != d.price || !slices.Equal(c.Receipt, d.receipt()) || c.Pending != d.pending:
 			t.fail(checkStanding, "%v has %s at %d, pending: %v; the ledger has %v, pending: %v", d.vendor, d.token, d.price, d.pending, c, c.Pending)
 		case t.closure.GetCancel() && !s.firm && !t.needsStand(d):
@@ -108,7 +112,7 @@ func (t *tour) auditBooks(standing *v1.GetStandingResponse, state *v1.GetTaskRes
 	if standing.Totals[tourKind] != committed {
 		t.fail(checkStanding, "the effects of %s come to %d, and their total reads %d", t.task, committed, standing.Totals[tourKind])
 	}
-	want := &v1.Budget{Name: budgetName, Limit: t.limit, Spent: committed + fees, Reserved: uncommitted}
+	want := &v1.Budget{Name: budgetName, Currency: "usd", Limit: t.limit, Spent: committed + fees, Reserved: uncommitted}
 	if len(state.Budgets) != 1 || !state.Budgets[0].EqualVT(want) {
 		t.fail(checkBudget, "%s reads %v, but the vendors' books come to %v", t.task, state, want)
 	}
@@ -162,7 +166,12 @@ func (t *tour) auditLooseEnds(a *actor, c *v1.Claim) {
 		case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 			right = d.sale.ended || d.sale.partlyFailed()
 		case v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN:
-			right = d.how == v1.Succession_SUCCESSION_AMEND && d.sale.ended || t.isFailedRefund(d)
+			right = d.how == v1.Succession_SUCCESSION_AMEND && d.sale.ended || t.isFailedRefund(d) || d.change != 0 && d.sale.cancelled && d.sale.partlyFailed()
+		case v1.LooseEnd_LOOSE_END_PART_FAILED:
+			right = d.vendor == t.bank && d.sale.partlyFailed()
+		case v1.LooseEnd_LOOSE_END_REFUND_UNCLEAR: // The charge may have taken the place of one with refunds.
+			isRefund := func(part *deal) bool { return part.change < 0 }
+			right = d.vendor == t.bank && slices.ContainsFunc(t.sales, func(s *sale) bool { return s != d.sale && slices.ContainsFunc(s.deals, isRefund) })
 		case v1.LooseEnd_LOOSE_END_OVERDUE:
 			right = c.State == v1.ClaimState_CLAIM_STATE_COMMITTED // auditDeadline judges those.
 		case v1.LooseEnd_LOOSE_END_UNFOUNDED, v1.LooseEnd_LOOSE_END_DISPUTED:

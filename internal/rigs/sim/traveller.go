@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,14 +17,29 @@ type wish struct {
 	tour    *tour
 	vendor  *vendor
 	slot    slot
-	amount  int64
+	amount  int64 // What the sale is to come to.
 	request string
+	change  int64 // By how much an amendment of a charge adds to it, or refunds it.
 
 	how          v1.Succession
 	base         string // the token that it follows
 	needs        []*v1.Need
 	cancelOnLoss bool
 	grouped      bool
+}
+
+func (w *wish) purpose() v1.Purpose {
+	switch {
+	case w.change > 0:
+		return v1.Purpose_PURPOSE_ADD
+	case w.change < 0:
+		return v1.Purpose_PURPOSE_REFUND
+	case w.how == v1.Succession_SUCCESSION_AMEND:
+		return v1.Purpose_PURPOSE_UNSPECIFIED
+	case w.vendor == w.tour.bank:
+		return v1.Purpose_PURPOSE_CHARGE
+	}
+	return v1.Purpose_PURPOSE_BOOK
 }
 
 // traveller is one delivery of a tour's step. It is as careless as an agent.
@@ -134,12 +150,15 @@ func (g traveller) change(old *v1.Claim, how v1.Succession) {
 	}
 }
 
-// amend adds a night, or changes the amount, or changes neither.
+// amend adds a night, or changes the amount, or changes neither. A charge is added to, or refunded.
 func (g traveller) amend(old *v1.Claim) {
 	was := g.wishes[string(old.Request)]
 	w := g.wishFor(was.vendor, was.slot)
 	w.how, w.base = v1.Succession_SUCCESSION_AMEND, old.Token
 	switch {
+	case was.vendor == g.bank:
+		w.change = cmp.Or(w.amount-old.Amount, 1)
+		w.amount = old.Amount + w.change
 	case g.chance(0.25):
 		w.amount = old.Amount
 	case w.slot.to != 0 && g.chance(0.5):
@@ -153,11 +172,14 @@ func (g traveller) claimOf(w *wish) *v1.ClaimRequest {
 		Attempt: g.attempt, ClaimId: g.unique("c"), Provider: w.vendor.settings.Name, Request: []byte(w.request),
 		Intent: &v1.Intent{Kind: w.slot.kind, Subject: w.slot.subject}, Amount: w.amount, Budget: budgetName,
 		Needs: w.needs, CancelOnLoss: w.cancelOnLoss, WaitMs: pick[uint32](g.dice, 0, 300, 1000),
+		Terms: &v1.Terms{Purpose: w.purpose(), Currency: "usd"}, InLoop: g.loops(),
 	}
 	if w.slot.to != 0 {
 		r.Intent.Span = &v1.Span{From: w.slot.from, To: w.slot.to}
 	}
-	if w.base != "" {
+	if w.change != 0 {
+		r.Amount, r.Terms.Key, r.Terms.Of = max(w.change, -w.change), w.request, w.base
+	} else if w.base != "" {
 		r.Follows = &v1.Follows{Token: w.base, How: w.how}
 	}
 	if w.how == v1.Succession_SUCCESSION_REPLACE {
@@ -233,7 +255,7 @@ func (g traveller) call(grant *v1.ClaimResponse) bool {
 			return false
 		}
 	}
-	result := g.send(&v1.CommitRequest{Attempt: g.attempt, Token: token, Receipt: answer.receipt(), Amount: &answer.price, Pending: answer.pending})
+	result := g.send(&v1.CommitRequest{Attempt: g.attempt, Token: token, Receipt: answer.receipt(), Amount: answer.said(), Pending: answer.pending})
 	if reasonOf(result) == v1.Reason_REASON_UNRESOLVED {
 		g.count("tour: a swap waited for its confirmation")
 		result = g.send(g.resolution(grant.Claim, v1.Resolution_RESOLUTION_ADOPT))
@@ -243,7 +265,9 @@ func (g traveller) call(grant *v1.ClaimResponse) bool {
 
 func (g traveller) resolution(c *v1.Claim, how v1.Resolution) *v1.ResolveRequest {
 	g.seq++
-	return &v1.ResolveRequest{Attempt: g.attempt, Token: c.Token, Seq: g.seq, WaitMs: pick[uint32](g.dice, 0, 300, 1000), Resolution: how}
+	return &v1.ResolveRequest{
+		Attempt: g.attempt, Token: c.Token, Seq: g.seq, WaitMs: pick[uint32](g.dice, 0, 300, 1000), Resolution: how, Rollback: g.rollsBack(how),
+	}
 }
 
 func (g traveller) cancel(c *v1.Claim) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,6 +54,9 @@ func (s *sale) partlyFailed() bool {
 
 func (d *deal) receipt() []byte { return []byte("for " + d.token) }
 
+// said is the amount by which the vendor knows a call. For an addition or a refund that is not the sale's total.
+func (d *deal) said() *int64 { return new(cmp.Or(max(d.change, -d.change), d.price)) }
+
 func (w *world) newVendor(name string) *vendor {
 	return &vendor{world: w, deals: map[string]*deal{}, settings: &v1.SetProviderRequest{
 		Name: name, BatchSize: pick[uint32](w.dice, 1, 4), ChoreTimeoutMs: 600, KeysPerItem: w.chance(0.5),
@@ -75,6 +79,9 @@ func (v *vendor) sell(token string, wish *wish) *deal {
 	if v.chance(v.declines) || amends && (!base.sale.stands() || base.sale.current() != base) {
 		v.tracef(v, "declines %s", token)
 		return d
+	}
+	if wish.change != 0 {
+		d.price = base.price + wish.change
 	}
 	if amends {
 		d.sale = base.sale
@@ -100,6 +107,9 @@ func (v *vendor) followUp(a *actor, d *deal) {
 	case d.pending && a.chance(0.35):
 		v.tracef(v, "fails %s", d.token)
 		d.pending, d.failed, s.ended = false, true, d == s.deals[0]
+		for _, later := range s.deals[slices.Index(s.deals, d)+1:] {
+			later.price -= d.change
+		}
 		v.report(d, v1.Report_REPORT_ENDED)
 	case d.pending || a.chance(0.2):
 		v.tracef(v, "confirms %s", d.token)
@@ -124,7 +134,7 @@ func (v *vendor) report(d *deal, outcome v1.Report) {
 			a.sleep(a.between(0, pick(a.dice, ms, 100*ms, time.Second)))
 			request := &v1.ReportRequest{Token: d.token, Outcome: outcome}
 			if outcome == v1.Report_REPORT_CONFIRMED {
-				request.Receipt, request.Amount = d.receipt(), &d.price
+				request.Receipt, request.Amount = d.receipt(), d.said()
 			}
 			d.tour.judgeReport(request, a.askOnTour(request))
 		})
@@ -140,7 +150,7 @@ func (v *vendor) check(c *v1.Claim) *v1.Finding {
 	case d.failed || d.sale.ended:
 		return &v1.Finding{Outcome: v1.Outcome_OUTCOME_ENDED}
 	}
-	return &v1.Finding{Outcome: v1.Outcome_OUTCOME_EXISTS, Receipt: d.receipt(), Amount: &d.price, Pending: d.pending}
+	return &v1.Finding{Outcome: v1.Outcome_OUTCOME_EXISTS, Receipt: d.receipt(), Amount: d.said(), Pending: d.pending}
 }
 
 // cancel undoes a whole sale.
