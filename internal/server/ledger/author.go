@@ -52,8 +52,10 @@ func (x *call) authorOf(f *fact) author {
 
 func (f *fact) mayBeEvent() bool {
 	switch f.kind {
-	case factSequenced, factPassed, factLinked, factNoted, factMarked:
+	case factSequenced, factPassed, factLinked, factMarked:
 		return false
+	case factNoted:
+		return f.isEvent
 	case factRelated:
 		return relationWords[f.relation] != ""
 	}

@@ -91,6 +91,7 @@ type fact struct {
 	cause   cause
 	by      author
 	payload []byte
+	isEvent bool // Of a note that is about to be written: the history shows it, so it needs an author.
 
 	name      string // Of a step or a decision.
 	epoch     uint64

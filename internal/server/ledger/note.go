@@ -7,7 +7,8 @@ import (
 
 // note records a noted fact about an attempt and a claim, either of which may be 0. The attempt need not be live.
 func (x *call) note(attempt, claim offset, n *wire.Note) {
-	x.record(&fact{kind: factNoted, attempt: attempt, claim: claim, payload: encodeNote(n)}, nil, nil)
+	isEvent := n.Call.GetKind() == wire.CallNote_KIND_REFUSED
+	x.record(&fact{kind: factNoted, attempt: attempt, claim: claim, payload: encodeNote(n), isEvent: isEvent}, nil, nil)
 }
 
 func encodeNote(n *wire.Note) []byte {
