@@ -13,6 +13,8 @@
 // search_test.go checks that for every order of changes in a small task.
 package core
 
+import "fmt"
+
 // An ID names a claim or an attempt within its task. 0 is none.
 type ID uint64
 
@@ -20,6 +22,15 @@ type ID uint64
 type Violation struct {
 	Rule  string
 	Claim ID // The claim that was to move, or that is in the way. It may be 0.
+
+	// These describe a Move.
+	from, to State
+	by       Mover
 }
 
-func (v *Violation) Error() string { return v.Rule }
+func (v *Violation) Error() string {
+	if v.by == 0 {
+		return v.Rule
+	}
+	return fmt.Sprintf("%v would take a claim from %v to %v, %s", v.by, v.from, v.to, v.Rule)
+}

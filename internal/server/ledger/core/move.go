@@ -1,7 +1,5 @@
 package core
 
-import "fmt"
-
 // A Mover is on whose word a claim moves. They are bits, so that the table can name several.
 type Mover uint8
 
@@ -93,21 +91,20 @@ func (m *Move) Commits() bool { return m.To == Committed && m.Claim.State != Com
 
 // Check returns nil if the claim may move so.
 func (m *Move) Check() *Violation {
-	c := &m.Claim
-	switch {
+	var rule string
+	switch c := &m.Claim; {
 	case m.To == c.State:
 		return nil
 	case max(c.State, m.To) > Amended || moves[c.State][m.To]&m.By == 0:
-		return &Violation{fmt.Sprintf("%v would take a claim from %v to %v", m.By, c.State, m.To), c.ID}
+		rule = "which the table of moves does not allow"
 	case m.By&(Caller|Attempt|Import) != 0 && !m.Live:
-		return &Violation{fmt.Sprintf("an attempt that has ended would make a claim %v", m.To), c.ID}
-	case !m.Commits():
+		rule = "after its attempt has ended"
+	case m.Commits() && m.Seq == 0:
+		rule = "with no place in the order of commits"
+	case m.Commits() && c.firstIn(m.Holders, func(o *Claim) bool { return o.State == Committed }) != nil:
+		rule = "in the slot of another effect"
+	default:
 		return nil
-	case m.Seq == 0:
-		return &Violation{"a claim would be COMMITTED with no place in the order of commits", c.ID}
 	}
-	if c.firstIn(m.Holders, func(o *Claim) bool { return o.State == Committed }) != nil {
-		return &Violation{"a claim would be COMMITTED in the slot of another that is", c.ID}
-	}
-	return nil
+	return &Violation{Rule: rule, Claim: m.Claim.ID, from: m.Claim.State, to: m.To, by: m.By}
 }
