@@ -145,7 +145,8 @@ func (a *agency) take(call string, price int64) {
 	if !a.nets {
 		if result = a.call("%s amount=%d", call, price*rate); strings.Contains(result.GetError().GetMessage(), "amount is fixed") {
 			a.seen["advised to price"]++
-			if result = a.call("%s%s amount=%d priced", call, a.needs(), price*rate); result.GetClaim().GetClaim().GetPart().GetAmount() == price*rate {
+			needs := a.needs() + when(a.onLoss, " on-loss") // A capture that names needs does not inherit that from its hold.
+			if result = a.call("%s%s amount=%d priced", call, needs, price*rate); result.GetClaim().GetClaim().GetPart().GetAmount() == price*rate {
 				a.refused = "price it, although nothing comes off"
 			}
 		}
