@@ -24,10 +24,14 @@ func (v *claimVerdict) namesAmount(r *v1.ClaimRequest) bool {
 
 // ruleOnStatement takes the currency that the claim would have, which may be its budget's or its sale's.
 func (t rulebook) ruleOnStatement(r *v1.ClaimRequest, currency string, v *claimVerdict) claimRuling {
-	if why := t.whatIsUnstated(r, currency, v); why != "" && t.wantsMoneyStated() {
+	switch why := t.whatIsUnstated(r, currency, v); {
+	case why == "" || !t.wantsMoneyStated():
+		return claimGranted
+	case r.Budget != "" && t.budgets.Find(r.Budget) == nil: // It may have been meant to give the currency.
+		return claimUnknownBudget
+	default:
 		return v.misstated(v1.Reason_REASON_CONFLICT, nil, "%s", why)
 	}
-	return claimGranted
 }
 
 const (
