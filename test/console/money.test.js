@@ -56,7 +56,7 @@ test("a task shows its parts, its entries, and what is paid, held and refunded i
 });
 
 test("in the middle of an upgrade a task shows no totals, and the rest", async (t) => {
-  await make(await api.begin("trip-4", "all"), "CHARGE", 300);
+  await make(await api.begin("trip-4", "all"), "CHARGE", 300, { currency: "usd" });
   const page = await open(t, "#/providers");
   await page.route("**/ListEntries", (route) => route.fulfill({ status: 501, json: { code: "unimplemented", message: "this operation needs cluster level 5" } }));
   await page.goto(page.url().replace("#/providers", taskHash("trip-4")));
@@ -85,7 +85,7 @@ test("a refund in doubt is shown and settled by its own amount, and not by its s
 test("a task that has missed its deadline says so, and its room can be kept", async (t) => {
   const task = "trip-3";
   const attempt = await api.begin(task, "room");
-  await make(attempt, "BOOK", 300, {}, { intent: { kind: "lodging" }, provider: "inns" });
+  await make(attempt, "BOOK", 300, { currency: "usd" }, { intent: { kind: "lodging" }, provider: "inns" });
   await api.call("Ledger/Finish", { attempt });
   await api.call("Ledger/SetTask", { task, deadline: { requires: [payment], withinMs: 1 } });
   const page = await open(t, taskHash(task));

@@ -88,6 +88,7 @@ func finishedElsewhere(w *world) {
 	})
 	w.must(err)
 	a.expect(harbour("Quayside"), `error: Not done: .*already been finished`)
+	a.expect(harbour("Palace"), `error: Not done: .*already been finished`)
 	a.expect(tool("harbour_cancel", object{"id": "B1", "despite": a.expect(cancelBooking("B1"), afterAFailure)}), `ok: Cancelled`)
 	a.expect(harbour("Quayside"), `error: Not done: this was done earlier and then cancelled.*Nothing stands`)
 	w.holds()
