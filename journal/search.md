@@ -64,4 +64,4 @@ A random test checks that the index has a term for whatever the comparison accep
 With the index on, `BenchmarkAnEntryOfOneEffect` went from 3.3 to 7.0 µs, in one run each on a busy machine. The timings above are from the old rules, and were not repeated.
 
 A leader of 0.8.0 writes postings by the old rules and keeps fields that it does not know, so a version on the index proves nothing while such a leader may follow.
-An index is therefore read again from level 7, and is not used before. The new terms include the old ones, so an old leader still finds what it did.
+An index is therefore read again from level 7, and is not used before. Each plain word is still a term, so an old leader finds nearly all that it did. It can miss a reference that touches an accented letter, as 4471 does in Zürich4471.
