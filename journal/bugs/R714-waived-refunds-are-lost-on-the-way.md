@@ -8,5 +8,6 @@ So did a cancelled charge in whose slot a tip had been paid since.
 **Cause.** Refunds are carried from sale to sale case by case, and these cases were missing.
 
 **Fix.** One check trusts none of those cases. At the grant of a charge or a capture it adds up the refunds that were made for its bookings. If fewer are carried, the payment is listed as REFUND_UNCLEAR.
+A model tester then found that a charge with no needs escaped this. It is now listed if it takes a refunded sale's place, and is not `net`.
 
 **Test.** `refunds_add_up.txt` among the ledger's scenarios.
