@@ -50,5 +50,5 @@ func TestAFeedsPeriodReachesTheEventsFromBeforeASwitch(t *testing.T) {
 		t.Fatalf("%d of 400 are left", paid)
 	}
 	second.start("feed", "--keep", "1s").want(0)
-	until(t, "the entry is dropped", func() bool { return second.paidSince(began) == 0 })
+	until(t, "the entry is dropped", func() bool { return second.leftSince(began) == 0 })
 }

@@ -9,8 +9,17 @@ import (
 	"intentledger/internal/tools/localcluster"
 )
 
-func (s *site) paidSince(since time.Time) (paid int64) {
-	for request := (&v1.ListSpendingRequest{FromMs: since.UnixMilli()}); ; {
+func (s *site) paidSince(since time.Time) int64 {
+	return s.paid(&v1.ListSpendingRequest{FromMs: since.UnixMilli()})
+}
+
+// leftSince is paidSince for a period whose erased tasks no feed has kept.
+func (s *site) leftSince(since time.Time) int64 {
+	return s.paid(&v1.ListSpendingRequest{FromMs: since.UnixMilli(), AllowPartial: true})
+}
+
+func (s *site) paid(request *v1.ListSpendingRequest) (paid int64) {
+	for {
 		page := read(s.t, s.api.Review.ListSpending, request)
 		for _, total := range page.Totals {
 			paid += total.Paid
@@ -67,7 +76,7 @@ func TestSumsAndReadersKeepErasedTasksThroughThreeSwitches(t *testing.T) {
 			}
 		}
 	}
-	if paid := at.paidSince(beforeTheFeed); paid != 3*keptPerEra {
+	if paid := at.leftSince(beforeTheFeed); paid != 3*keptPerEra {
 		t.Errorf("for a period that no feed covers, the stored tasks add up to %d", paid)
 	}
 
