@@ -53,11 +53,12 @@ func (t *try) deal(ctx context.Context, a *client.Attempt, token string, have *a
 func (t *try) choose() (e client.Effect, how string) {
 	p, first := pick(t.dice, t.Provs...), 100+pick[int64](t.dice, 0, 0, 0, 1, -1, 10)
 	intent, subject, span := &client.Intent{Kind: "lodging", Span: &client.Span{From: first, To: first + 3}}, "ann", []int64{first, first + 3}
+	purpose := client.Book
 	switch {
 	case t.Step == "flight":
 		intent.Kind = "flight"
 	case t.Step == "pay":
-		intent.Kind, intent.Span, span = "payment", nil, nil
+		intent.Kind, intent.Span, span, purpose = "payment", nil, nil, client.Charge
 	case strings.HasPrefix(t.Step, "guest"):
 		subject = t.Step
 	}
@@ -65,7 +66,7 @@ func (t *try) choose() (e client.Effect, how string) {
 	request := M{"task": t.Task, "step": t.Step, "kind": intent.Kind, "subject": subject, "span": span, "hotel": t.dice.Intn(50), "amount": amount}
 	intent.Subject, how = pick(t.dice, subject, strings.ToUpper(subject), " "+subject+" "), pick(t.dice, "keep", "replace", "refuse")
 	return client.Effect{Intent: intent, Provider: p, Request: must(json.Marshal(request)), Budget: "card", Amount: amount,
-		IfDiffers: policies[how], Call: t.tool(p)}, how
+		Purpose: purpose, Currency: "usd", IfDiffers: policies[how], Call: t.tool(p)}, how
 }
 
 func (t *try) contest(ctx context.Context, a *client.Attempt) (have any, err error) {
