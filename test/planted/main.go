@@ -97,7 +97,10 @@ func (b bug) report(first, seeds uint64) (uint64, error) {
 }
 
 func (b bug) overlay() []overlay.Edit {
-	var edits []overlay.Edit
+	if len(b.edits) == 0 {
+		return nil
+	}
+	edits := []overlay.Edit{overlay.WithoutCore}
 	for _, e := range b.edits {
 		edits = append(edits, overlay.Edit{File: "internal/server/" + e.file, Old: e.old, New: e.new})
 	}

@@ -43,5 +43,5 @@ func (b bug) edits() []overlay.Edit {
 	if b.file == "" {
 		return nil
 	}
-	return []overlay.Edit{{File: "internal/server/ledger/" + b.file, Old: b.old, New: b.new}}
+	return []overlay.Edit{overlay.WithoutCore, {File: "internal/server/ledger/" + b.file, Old: b.old, New: b.new}}
 }
