@@ -10,7 +10,7 @@ The check draws nothing. It runs every program of a few calls on the real rules,
 
 ## What it runs
 
-A program is made of 26 calls, which book, charge, hold, capture, release, add, refund and cancel. Seven are declined. It runs after three pasts: nothing, a room, and a paid room.
+A program is made of 28 calls, which book, charge, hold, capture, release, add, refund and cancel. Seven are declined. It runs after three pasts: nothing, a room, and a paid room.
 It catches declines and refusals, and goes on. So the counts below are no rates of real use.
 
 An attempt dies or raises between any two calls, or dies after a replacement has made room, before its provider hears, or after its provider has acted.
@@ -30,12 +30,23 @@ A run is *wrong* if it breaks that, whether or not its task is listed, and the t
 
 ## Results
 
-| Scope | Runs | Wrong in 0.8.0's rules | Wrong now | Safe now | Core-minutes |
-| --- | --: | --: | --: | --: | --: |
-| 3 calls, one failure | 412,370 | 7,672 | 0 | 6 | 4 |
-| 3 calls, two failures | 3,577,217 | Not run | 0 | 72 | 30 |
+The check had 26 calls at first. A model tester then found TB1 and TB3 outside it, and it gained a clean-up cancel and a room in a second slot.
 
-The other tests at 3 calls have no wrong run: 258,028 with a provider that relents, 260,640 with a rival, 412,370 with late confirmations, 224,288 with a lost sale, 145,080 with a rollback and 127,260 loops of four items.
+| Scope | Calls | Runs | Wrong | Safe | Core-minutes |
+| --- | --: | --: | --: | --: | --: |
+| 3 calls, one failure, on 0.8.0's rules | 26 | 412,370 | 7,672 | 22,290 | 3 |
+| 3 calls, one failure | 28 | 489,495 | 0 | 2,185 | 4 |
+| 3 calls, two failures, before the fixes of TB1 and TB3 | 26 | 3,577,217 | 0 | 72 | 36 |
+| 4 calls, one failure, 7 parts of 20, before those fixes | 26 | 4,929,602 | 8, which were TB1 | 316 | 48 |
+
+**The finish line is no wrong run in these three scopes, and they have not all been run on the present rules:**
+
+    go test ./internal/server/ledger -timeout 0 -v -run ExhaustiveProgram -every.calls 4                      # about 180 core-minutes
+    go test ./internal/server/ledger -timeout 0 -v -run ExhaustiveProgram -every.calls 3 -every.failures 2    # 45
+    go test ./internal/server/ledger -timeout 0 -v -run ExhaustiveOther -every.other 2                        # 20
+
+With 26 calls, the other tests at 3 calls had no wrong run: 258,028 with a provider that relents, 260,640 with a rival, 412,370 with late confirmations, 224,288 with a lost sale, 145,080 with a rollback and 127,260 loops of four items.
+With 28, all 302,575 runs with a rival were repeated, and half of the others, with the same result.
 
 It fails without each cure. At two calls, or three items:
 
@@ -49,6 +60,7 @@ It fails without each cure. At two calls, or three items:
 
 ## The safe runs that stay
 
+- Ann's room is declined and Bob's is booked, with no `in_loop`. The retry is DRIFT, as a fallback must be. Nearly all safe runs are like this.
 - A refund's second ask is handed its first receipt, where the first attempt was told UNMET because the charge had gone.
 - A provider relents, so a follow-up that was UNMET can now be made. It is DRIFT over a booking that the program only repeats later, and the step is listed.
 - Three failed calls in a row, two of them in one slot, can leave the retry DRIFT in the same way.
@@ -57,11 +69,11 @@ It fails without each cure. At two calls, or three items:
 
 - **The first trial's judge was too kind twice.** It excused any repeated call in a program that might have rolled back, and any run whose second retry ended right. Those hid the rollback guess and RT2.
 - **Its worker was kinder than the SDKs,** since it sent a `seq` with each pricing run. A check of the rules holds only for clients that send what its worker does.
-- **The first judges of a rival and of a provider that relents were too strict.** A retry makes a relented call after calls that came after it, a caller who is told STALE may ask again, and a half-done replacement frees a slot for the rival.
+- **The first judges of a rival and of a provider that relents were too strict.** A retry makes a relented call after calls that came after it, a caller who is told STALE may ask again, a half-done replacement frees a slot for the rival, and a charge whose needs the rival has changed is priced on all that stands.
   The runs with no failure now allow for each. A program whose cancel depends on a declined call is held only to the truth.
 
 ## Cost, and what it lacks
 
 A run takes about 0.5 ms of one core, nearly all of it in the rules. `-every.parts` and `-every.part` deal a scope out to several machines.
 
-It has no parallel calls, real turns, approvals, budgets, accounts, imports or restores. `-every.reopen` stores and reads the task between attempts, and `-every.book` shrinks the call book. Neither is set in CI.
+It has no groups, parallel calls, real turns, approvals, budgets, accounts, imports or restores. `-every.reopen` stores and reads the task between attempts, and `-every.book` shrinks the call book. Neither is set in CI.

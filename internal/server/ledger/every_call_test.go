@@ -21,6 +21,7 @@ type move struct {
 	priced   bool  // Its amount is that of the rooms.
 	onLoss   bool  // It is cancelled once a room that it needs has changed.
 	cancels  bool  // It cancels what the attempt last got of its kind.
+	cleansUp bool  // It cancels that even if the attempt knows that it has gone.
 	inLoop   bool  // It states that.
 	reworded bool  // Each attempt has another request.
 	rollback bool  // It states that.
@@ -43,14 +44,18 @@ type moveSlot struct {
 	from          int64
 }
 
-// parseMove reads "KIND cancel", or "KIND PURPOSE REQUEST AMOUNT IF_DIFFERS [on-loss]".
+// parseMove reads "KIND cancel", "KIND clean-up", or "KIND[:SUBJECT] PURPOSE REQUEST AMOUNT IF_DIFFERS [on-loss]".
 func parseMove(line string) *move {
 	w := strings.Fields(line)
-	if w[1] == "cancel" {
-		return &move{name: "cancel " + w[0], kind: w[0], cancels: true}
+	kind, subject, _ := strings.Cut(w[0], ":")
+	if kind == "room" && subject == "" {
+		subject = "ann"
+	}
+	if len(w) == 2 {
+		return &move{name: w[1] + " " + w[0], kind: kind, subject: subject, cancels: true, cleansUp: w[1] == "clean-up"}
 	}
 	m := &move{
-		name: w[2] + when(w[4] != "refuse", "/%s", strings.Join(w[4:], "/")), kind: w[0], what: w[2], priced: w[3] == "total", onLoss: len(w) > 5,
+		name: w[2] + when(w[4] != "refuse", "/%s", strings.Join(w[4:], "/")), kind: kind, subject: subject, what: w[2], priced: w[3] == "total", onLoss: len(w) > 5,
 		purpose:   v1.Purpose(v1.Purpose_value["PURPOSE_"+strings.ToUpper(w[1])]),
 		ifDiffers: v1.IfDiffers(v1.IfDiffers_value["IF_DIFFERS_"+strings.ToUpper(w[4])]),
 	}
@@ -80,6 +85,8 @@ var saleMoves = parseMoves(
 	"room add night 100 refuse",
 	"room add no-night 100 refuse",
 	"room cancel",
+	"room clean-up",
+	"room:bob book inn 210 refuse",
 
 	"payment charge visa total keep_or_swap",
 	"payment charge amex total swap",

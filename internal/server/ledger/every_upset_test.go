@@ -29,18 +29,23 @@ func judgeAmong(last *worker, allowed standings) outcome {
 	return last.wrong("no run without a failure leaves these sales and sums")
 }
 
-// relentedStandings are the books of the runs with no failure, in which the providers relent for any of the calls.
-// A retry makes such a call after others that came after it, so each may also move to a later place.
-func (s story) relentedStandings() (all standings) {
-	programs := [][]*move{s.program}
-	for from, m := range slices.Backward(s.program) {
+// withLate returns a program, and those in which some of its calls have moved to a later place. A retry that makes
+// a call anew does so after the calls that came after it.
+func withLate(program []*move, mayMove func(*move) bool) [][]*move {
+	programs := [][]*move{program}
+	for from, m := range slices.Backward(program) {
 		for _, program := range programs {
-			for to := from + 1; to < len(program) && m.isDeclined(); to++ {
+			for to := from + 1; to < len(program) && mayMove(m); to++ {
 				programs = append(programs, slices.Insert(slices.Delete(slices.Clone(program), from, from+1), to, m))
 			}
 		}
 	}
-	for _, program := range programs {
+	return programs
+}
+
+// relentedStandings are the books of the runs with no failure, in which the providers relent for any of the calls.
+func (s story) relentedStandings() (all standings) {
+	for _, program := range withLate(s.program, (*move).isDeclined) {
 		var declined int
 		for at, m := range program {
 			declined |= count(m.isDeclined()) << at
@@ -95,7 +100,9 @@ func TestExhaustiveRetryAfterARivalEndsAsSomeCalmRun(t *testing.T) {
 			replacing := *rival[0] // A half-done replacement may have freed the slot for it.
 			replacing.ifDiffers = v1.IfDiffers_IF_DIFFERS_REPLACE
 			for _, first := range []*move{rival[0], &replacing} {
-				allowed = append(allowed, s.failAt(s.begin().attempt("rival", []*move{first}, failure{}).world, failure{}).standing())
+				for _, program := range withLate(s.program, func(m *move) bool { return m.priced }) { // It may have changed their needs.
+					allowed = append(allowed, s.begin().attempt("rival", []*move{first}, failure{}).attempt("s", program, failure{}).standing())
+				}
 			}
 			rivalLast := s.failAt(s.begin(), failure{}).attempt("rival", rival, failure{})
 			allowed = append(allowed, rivalLast.standing(), calm.standing()) // The rival may be refused.
@@ -186,7 +193,7 @@ func (s story) undoing(calls int, stated bool) (moves []*move) {
 		if sale.step != "s" || !sale.stands || a.believes[sale.slot()] == "" {
 			continue
 		}
-		m := parseMove(sale.kind + " cancel")
+		m := parseMove(sale.kind + ":" + sale.subject + " cancel")
 		if sale.purpose == v1.Purpose_PURPOSE_HOLD && len(sale.followUps) == 0 {
 			m = parseMove("payment release release 0 refuse")
 		}

@@ -58,6 +58,7 @@ type worker struct {
 	told         []answer
 	refusals     []*v1.Error
 	believes     map[moveSlot]string // The token of its last answer.
+	lastGot      map[moveSlot]string // The same, but never forgotten.
 	added        map[moveSlot]bool   // It was told that the sale has had an addition.
 	lostAddition bool
 }
@@ -69,7 +70,7 @@ func (w *world) attempt(step string, program []*move, f failure) *worker {
 func (a *worker) finished() bool { return a.ended == finishes }
 
 func (a *worker) run(step string, program []*move) *worker {
-	a.believes, a.added = map[moveSlot]string{}, map[moveSlot]bool{}
+	a.believes, a.lastGot, a.added = map[moveSlot]string{}, map[moveSlot]string{}, map[moveSlot]bool{}
 	if a.begin(step); a.ended != "" {
 		return a
 	}
@@ -150,6 +151,9 @@ func (a *worker) perform(m *move) {
 
 func (a *worker) cancel(m *move) answer {
 	token := a.believes[m.slot()]
+	if m.cleansUp {
+		token = a.lastGot[m.slot()]
+	}
 	if token == "" {
 		return nothingToCancel
 	}
@@ -324,5 +328,5 @@ func (a *worker) believe(m *move, got *v1.ClaimResponse) {
 	default:
 		delete(a.added, slot)
 	}
-	a.believes[slot] = got.Claim.Token
+	a.believes[slot], a.lastGot[slot] = got.Claim.Token, got.Claim.Token
 }
