@@ -38,6 +38,7 @@ The check had 26 calls at first. A model tester then found TB1 and TB3 outside i
 | 3 calls, one failure | 28 | 489,495 | 0 | 2,185 | 4 |
 | 3 calls, two failures, before the fixes of TB1 and TB3 | 26 | 3,577,217 | 0 | 72 | 36 |
 | 4 calls, one failure, 7 parts of 20, before those fixes | 26 | 4,929,602 | 8, which were TB1 | 316 | 48 |
+| 4 calls, one failure, 1 part of 20 | 28 | 893,437 | 0 | 6,625 | 8 |
 
 **The finish line is no wrong run in these three scopes, and they have not all been run on the present rules:**
 
