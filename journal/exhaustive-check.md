@@ -39,12 +39,13 @@ The check had 26 calls at first. A model tester then found TB1 and TB3 outside i
 | 3 calls, two failures, before the fixes of TB1 and TB3 | 26 | 3,577,217 | 0 | 72 | 36 |
 | 4 calls, one failure, 7 parts of 20, before those fixes | 26 | 4,929,602 | 8, which were TB1 | 316 | 48 |
 | 4 calls, one failure, 1 part of 20 | 28 | 893,437 | 0 | 6,625 | 8 |
+| A program of 2 calls, and any retry of up to 2, with and without the book | 28 | 2,704,536 | 0 | 0 | 15 |
 
-**The finish line is no wrong run in these three scopes, and they have not all been run on the present rules:**
+**The finish line is no wrong run in these three scopes. Only the last has been run whole on the present rules:**
 
     go test ./internal/server/ledger -timeout 0 -v -run ExhaustiveProgram -every.calls 4                      # about 180 core-minutes
     go test ./internal/server/ledger -timeout 0 -v -run ExhaustiveProgram -every.calls 3 -every.failures 2    # 45
-    go test ./internal/server/ledger -timeout 0 -v -run ExhaustiveOther -every.other 2                        # 20
+    go test ./internal/server/ledger -timeout 0 -v -run ExhaustiveOther -every.other 2                        # 15
 
 With 26 calls, the other tests at 3 calls had no wrong run: 258,028 with a provider that relents, 260,640 with a rival, 412,370 with late confirmations, 224,288 with a lost sale, 145,080 with a rollback and 127,260 loops of four items.
 With 28, all 302,575 runs with a rival were repeated, and half of the others, with the same result.
