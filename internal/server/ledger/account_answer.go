@@ -23,6 +23,17 @@ func (a *accountVerdict) unanswered() bool {
 	return because == wire.NoBecause_NO_BECAUSE_UNSPECIFIED || because == wire.NoBecause_NO_BECAUSE_RECOUNTING
 }
 
+// reason is 0 if the account has not refused the claim itself, as when it is not set or has yet to answer.
+func (a *accountVerdict) reason() v1.Reason {
+	switch a.no.GetBecause() {
+	case wire.NoBecause_NO_BECAUSE_FULL, wire.NoBecause_NO_BECAUSE_CONTESTED:
+		return v1.Reason_REASON_OVER_BUDGET
+	case wire.NoBecause_NO_BECAUSE_CURRENCY, wire.NoBecause_NO_BECAUSE_TAKEN:
+		return v1.Reason_REASON_CONFLICT
+	}
+	return 0
+}
+
 // refuseAtAccount words claimStoppedByAccount.
 func (x *call) refuseAtAccount(v *claimVerdict) *v1.Result {
 	ask, no := v.accounts.refused, v.accounts.no
