@@ -14,10 +14,15 @@ import (
 // Two file systems may spell café with one character or with two, and each spelling would name a task that pays. So a new name
 // must be in NFC. A name is never normalized: its bytes choose its partition, and a stored task would be hidden from its retry.
 
-// isComposed goes by Unicode 15.0, so that all releases agree.
-func isComposed(name string) bool {
-	return !strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf }) || mapAssigned(name, norm.NFC.String) == name
+// composedForm goes by Unicode 15.0, so that all releases agree.
+func composedForm(name string) string {
+	if !strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		return name
+	}
+	return mapAssigned(name, norm.NFC.String)
 }
+
+func isComposed(name string) bool { return composedForm(name) == name }
 
 // refuseNewName is for a request that would make a task or a step, if there is none. step is empty if it names none.
 // A task that has another name, or is older than this rule, may go on naming its steps as it did.

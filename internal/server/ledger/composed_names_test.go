@@ -53,3 +53,18 @@ func TestAStoredOrImportedNameGoesOn(t *testing.T) {
 		}
 	}
 }
+
+func TestARefundsKeyIsOneInBothForms(t *testing.T) {
+	s := newScript(newReplica(t, nil))
+	var answer string
+	for _, line := range []string{
+		"begin pay a", "claim pay/1 P payment for=charge cur=usd amount=300", "commit pay/1 P",
+		"claim pay/1 F payment for=refund amount=20 key=" + decomposed, "commit pay/1 F finish",
+		"begin chat a", "claim chat/1 G payment for=refund amount=20 key=" + composed,
+	} {
+		answer = s.line(strings.Fields(line))
+	}
+	if !strings.HasPrefix(answer, "exists [F ") {
+		t.Errorf("the second refund is %s", answer)
+	}
+}

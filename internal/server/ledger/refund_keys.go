@@ -59,7 +59,7 @@ func (t rulebook) partWithKey(sale *claim, terms *v1.Terms) *claim {
 }
 
 func (c *claim) hasKey(followUp *v1.Terms) bool {
-	return c.purpose() == followUp.Purpose && c.stated.key == followUp.Key
+	return c.purpose() == followUp.Purpose && composedForm(c.stated.key) == composedForm(followUp.Key)
 }
 
 // madeWithKey returns the part that has made a follow-up's call and has not failed, or nil. counted says that the task's payments
