@@ -38,15 +38,18 @@ type earlyGrant struct {
 	answer  *v1.ClaimResponse
 }
 
-// earlyClaim returns the claim that may go with a step's Begin, or nil. A price must come before its claim. So must a guard,
-// whose claim is therefore only compared with the effect of a step that has finished. e may be nil.
+// earlyClaim returns the claim that may go with a step's Begin, or nil. A price must come before its claim. So must a guard.
+// Such a claim is therefore only compared with the effect of a step that has finished. e may be nil.
 func (c *core) earlyClaim(ctx context.Context, s *Step, e *Effect) (claim, compare *v1.ClaimRequest) {
-	if e == nil || e.Price != nil || e.validate() != nil {
+	if e == nil || e.validate() != nil {
 		return nil, nil
 	}
 	req := c.asking(s, e)
 	c.stamp(ctx, req, rand.Text(), 1)
-	if e.Before != nil {
+	if e.Price != nil {
+		req.Dry = &v1.DryRun{NeedsOnly: true}
+	}
+	if e.Before != nil || e.Price != nil {
 		return nil, req
 	}
 	return req, nil

@@ -20,6 +20,7 @@ func TestStepsOfOneCall(t *testing.T) {
 		"notes":      notesRideOnTheFinish,
 		"unused":     anUnusedEarlyGrantIsGivenBack,
 		"unanswered": anUnansweredBeginHoldsNoSlot,
+		"priced":     aFinishedStepRefusesAnotherPricedCall,
 		"no token":   aFencedCallWithoutItsTokenIsListed,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -116,4 +117,24 @@ func aFencedCallWithoutItsTokenIsListed(t *trip) {
 	_, err := t.client.Perform(t.ctx, t.step("hotel"), e)
 	must(t, err)
 	equal(t, "loose end", t.open()[0].LooseEnds[0], v1.LooseEnd_LOOSE_END_CONTRADICTED)
+}
+
+func aFinishedStepRefusesAnotherPricedCall(t *trip) {
+	t.alone("hotel", t.dearerRoom())
+	pay := func(step string, e client.Effect) error {
+		_, err := t.client.Perform(t.ctx, t.step(step), e)
+		return err
+	}
+	e := t.pricedPayment()
+	must(t, pay("pay", e))
+	must(t, pay("pay", e))
+	e.Request = []byte("another card")
+	wantErr(t, pay("pay", e), client.ErrDiffers)
+
+	e.Intent, e.Price = &client.Intent{Kind: "deposit"}, func(client.Basis) ([]byte, int64, error) { return []byte("card"), 150, nil }
+	wantErr(t, pay("deposit", e), client.ErrInvalid) // Its Request is not what it would send, so no delivery could be compared by it.
+	e.Request = nil
+	must(t, pay("deposit", e))
+	must(t, pay("deposit", e))
+	wantErr(t, pay("pay", e), client.ErrDiffers)
 }

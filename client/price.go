@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"math"
 
@@ -63,8 +64,11 @@ func (a *Attempt) price(f *flight, e *Effect) error {
 		basis.Refunded = res.GetClaim().Refunded
 	}
 	request, amount, err := e.Price(basis)
+	if len(request) > 0 && len(e.Request) > 0 && !e.requestIsPriced && !bytes.Equal(request, e.Request) {
+		return invalidf("the Effect has a Request, and its Price gives another: leave out the one that is not sent")
+	}
 	if e.Amount = amount; len(request) > 0 {
-		e.Request = request
+		e.Request, e.requestIsPriced = request, true
 	}
 	if err == nil && !e.saysWhatItDoes() {
 		return errNoRequest

@@ -6,6 +6,6 @@ A model tester found it. A step had paid 300 and finished. It came again for 450
 
 **Cause.** A Begin at a finished step never looked at the claim that it brought.
 
-**Fix.** From level 7 that claim is compared with what the step made or was handed. Another call is DIFFERS, unless it has `keep` and the same slot. A call that is priced from its needs brings no claim, and is not compared.
+**Fix.** From level 7 that claim is compared with what the step made or was handed. Another call is DIFFERS, unless it has `keep` and the same slot. TA2 has what this missed.
 
 **Test.** `finished_call.txt` among the ledger's scenarios.

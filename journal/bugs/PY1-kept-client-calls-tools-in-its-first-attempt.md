@@ -10,6 +10,6 @@ Test: `test_a_tool_that_is_called_in_an_earlier_steps_context_keeps_the_next_fro
 
 **Other tasks.** The call may also be meant for an open step of another task that began later. Such a step is Unmet, unless it has said what it `requires`, which then decides.
 0.8.0 spared a step that had made any call of its own, so one that booked by itself and paid through a kept client finished unpaid.
-The cost is one retry for a step with no `requires`, while another task's straggler is refused.
+That stopped healthy steps beside every straggler, so TA1 has narrowed it.
 
 The tests are in sdk/python/tests/test_kept_clients.py.

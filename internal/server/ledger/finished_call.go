@@ -19,7 +19,7 @@ func (x *call) refuseOtherCall(r *v1.BeginRequest) *v1.Result {
 	}
 	effects := x.effectsOfOneCall(x.findStep(r.Step))
 	answersIt := func(effect *claim) bool {
-		return slices.ContainsFunc(x.partsOf(effect), func(part *claim) bool { return x.answersCall(part, asked) })
+		return slices.ContainsFunc(x.partsOf(effect), func(part *claim) bool { return x.answersCall(part, asked, r.Step) })
 	}
 	if len(effects) == 0 || slices.ContainsFunc(effects, answersIt) {
 		return nil
@@ -52,13 +52,22 @@ func (t rulebook) effectsOfOneCall(s *step) (effects []*claim) {
 }
 
 // answersCall reports whether a claim would be handed a part's receipt. A program that an older task saw has since had to state its requests.
-func (t rulebook) answersCall(part *claim, r *v1.ClaimRequest) bool {
+func (t rulebook) answersCall(part *claim, r *v1.ClaimRequest, step string) bool {
+	payload, amount := t.sameRequest(part, r)
+	unpriced := r.GetDry().GetNeedsOnly()
+	if unpriced {
+		amount = !part.statesOtherwise(r.Terms)
+		payload = payload || len(r.Request) == 0 && part.provider == r.Provider
+	}
+	payload = payload || t.mayHoldGuesses() || part.origin == importedWithoutRequest
 	if followsUp(r) {
-		return part.hasKey(r.Terms) && part.wasAskedFor(r)
+		isOfSale := r.Terms.Of != "" || part.overlaps(new(slotOf(r.Intent)))
+		if unpriced { // Its request stands for its amount. A follow-up that is handed another step's may word that otherwise.
+			return isOfSale && part.hasKey(r.Terms) && (payload || part.stepName != step)
+		}
+		return isOfSale && part.hasKey(r.Terms) && part.wasAskedFor(r)
 	}
 	keeps := r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP || r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP
-	payload, amount := t.sameRequest(part, r)
-	payload = payload || t.mayHoldGuesses() || part.origin == importedWithoutRequest
 	if amends(r) { // Its total and its intent may have been worked out from its own change.
 		return keeps || payload
 	}

@@ -1,8 +1,12 @@
 """In plain code, one effect answers one call of an attempt."""
 
 import pytest
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.types import Command, interrupt
 
 import intentledger as il
+from intentledger.langgraph import run_graph
 
 MAIL = il.Intent("email")
 
@@ -41,3 +45,15 @@ def test_a_batch_refuses_only_the_item_that_would_be_dropped(ledger, task, hotel
         send(attempt, "on it")
         ends = attempt.perform_all(items, lambda grants: list(map(hotel.book, grants)), provider=hotel.provider)
     assert [type(end) for end in ends] == [il.Differs, il.Performed]
+
+
+def test_a_resumed_graph_drops_no_call_after_one_that_it_made_before_its_pause(ledger, task, hotel, send):
+    def mailing(text):
+        return lambda _: {"messages": [("ai", send(il.Attempt.current(), text))]}
+
+    nodes = [("first", mailing("on it")), ("wait", lambda _: interrupt("go on?") and None), ("last", mailing("done"))]
+    graph = StateGraph(MessagesState).add_sequence(nodes).add_edge(START, "first").compile(checkpointer=InMemorySaver())
+    config, step = {"configurable": {"thread_id": task}}, {"task": task, "step": "notify", "requires": []}
+    (question,) = run_graph(ledger, graph, {"messages": []}, config, **step).interrupts
+    with pytest.raises(il.Differs, match="its own subject"):
+        run_graph(ledger, graph, Command(resume={question.id: True}), config, **step)

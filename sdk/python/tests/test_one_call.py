@@ -69,6 +69,32 @@ def test_a_finished_step_hands_its_receipt_to_no_other_call(ledger, task, bank, 
     assert bank.total() == 300
 
 
+@pytest.mark.parametrize("before", [None, lambda: True], ids=["plain", "guarded"])
+def test_nor_to_another_call_that_is_priced_from_its_needs(ledger, task, hotel, bank, before):
+    room = {"purpose": "book", "currency": "usd", "amount": 300, "request": "a room"}
+    ledger.step(task, "hotel").perform(ROOM, hotel.book, provider=hotel.provider, **room)
+    terms = {"purpose": "charge", "currency": "usd", "needs": [ROOM], "amount": il.total, "before": before}
+
+    @il.protect(provider=bank.provider, intent=il.Intent("payment"), name="pay", **terms)
+    def pay(grant, card):
+        return bank.charge(grant.token, grant.amount) and card
+
+    assert [ledger.step(task, "pay").call(pay, "visa") for _ in range(2)] == ["visa"] * 2
+    with pytest.raises(il.Differs):
+        ledger.step(task, "pay").call(pay, "amex")
+
+
+def test_a_request_that_comes_from_the_needs_is_compared_by_its_slot(ledger, task, hotel):
+    def confirm(guest):
+        terms = {"provider": hotel.provider, "needs": [ROOM], "request": lambda needs: needs[0].receipt}
+        return ledger.step(task, "mail").perform(il.Intent("mail", guest), lambda g: hotel.book(g, guest), **terms)
+
+    ledger.step(task, "hotel").perform(ROOM, hotel.book, provider=hotel.provider, request="a room")
+    assert confirm("ann") == confirm("ann") == "ann"
+    with pytest.raises(il.Differs):
+        confirm("bob")
+
+
 def test_another_decorator_runs_before_the_claim(ledger, task, hotel):
     book = il.protect(provider=hotel.provider, intent=ROOM, name="book")(hotel.book)
 
@@ -76,7 +102,9 @@ def test_another_decorator_runs_before_the_claim(ledger, task, hotel):
     def checked(room):
         return book(f"{room}, with {len(ledger.get_task(task).open)} claims open")
 
-    assert ledger.step(task, "hotel").call(checked, "a room") == "a room, with 0 claims open"
+    with pytest.raises(il.Invalid, match="give the step an `input`"):
+        ledger.step(task, "hotel").call(checked, "a room")
+    assert ledger.step(task, "hotel", input="a room").call(checked, "a room") == "a room, with 0 claims open"
 
 
 def test_a_fenced_call_without_its_token_is_listed(ledger, task, hotel):

@@ -2,8 +2,10 @@
 //
 // A guard that looked at its step's approval could not be told from one that only checks a limit, so a room's yes could pay for a
 // flight. A guard therefore calls `ask` in every run. A question's memo names its call, and those that were approved on the way to it.
+// The ledger holds a run to the calls that its question lists, so that also lists the approved ones which have yet to be claimed.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { createHash, randomUUID } from "node:crypto";
+import { create, fromJsonString, toJsonString } from "@bufbuild/protobuf";
 import { toolCallOf } from "./agent/call.js";
 import type { Attempt } from "./attempt.js";
 import { notPerformed } from "./caller.js";
@@ -11,7 +13,7 @@ import type { Claimer } from "./claimer.js";
 import { json } from "./codec.js";
 import type { Effect } from "./effect.js";
 import { Declined, invalid, isCode, LedgerError, must } from "./errors.js";
-import { type BeginResponse, Guard } from "./gen/intentledger/v1/ledger_pb.js";
+import { type BeginResponse, ClaimRequestSchema, Guard } from "./gen/intentledger/v1/ledger_pb.js";
 import type { Journal } from "./journal.js";
 import type { Flight, Life } from "./life.js";
 import type { Line } from "./line.js";
@@ -39,6 +41,8 @@ const running = new AsyncLocalStorage<Running>();
 export class Guards {
   /** Names the calls that the step's approval covers. */
   readonly #approved: string[];
+  /** By `askOf`, the terms of those of them whose claims the ledger has not answered. */
+  readonly #unclaimed: Map<string, string>;
   /** An attempt asks only one question, so that no approval can be taken for the answer to another. */
   #asking: Promise<never> | undefined;
 
@@ -51,7 +55,8 @@ export class Guards {
     private readonly line: Line,
   ) {
     const memo = begun.paused.find(({ id }) => id === life.step.approval)?.memo;
-    const { approved } = ((memo && json.decode(memo)) ?? {}) as { approved?: unknown };
+    const { approved, unclaimed } = ((memo && json.decode(memo)) ?? {}) as { approved?: unknown; unclaimed?: Record<string, string> };
+    this.#unclaimed = new Map(Object.entries(unclaimed ?? {}));
     this.#approved = Array.isArray(approved) ? approved.map(String) : [];
   }
 
@@ -69,9 +74,14 @@ export class Guards {
     if (!toolCallOf(this.life)) flight.guard = this.#approved.length > 0 && guard.asks.length === 0 ? Guard.ASKED_NOBODY : Guard.PASSED;
   }
 
+  /** Notes that the ledger has answered a call's claim. */
+  answered(slot: Slot): void {
+    if (this.#unclaimed.size > 0) this.#unclaimed.delete(askOf(slot));
+  }
+
   async pause(key: string): Promise<never> {
     if (running.getStore()?.life === this.life) throw invalid("a guard cannot pause: have it call attempt.ask(key) in every run, which returns once its own call has a yes");
-    return this.#pause(key, [], this.#approved);
+    return this.#pause(key, [], [], this.#approved);
   }
 
   async ask(key: string): Promise<void> {
@@ -87,7 +97,7 @@ export class Guards {
     const name = sha256(JSON.stringify([key, ...slots.map((slot) => digestOf(slot, slot.intent, slot.terms))]));
     if (!this.#approved.includes(name)) {
       await this.#refuseIfOutdated(guard);
-      await (this.#asking ??= this.#pause(key, guard.plans, [...this.#approved, name]));
+      await (this.#asking ??= this.#pause(key, guard.plans, slots, [...this.#approved, name]));
     }
     guard.flight.approved = slots[0];
   }
@@ -105,14 +115,17 @@ export class Guards {
     }
   }
 
-  async #pause(key: string, asked: readonly Plan[], approved: readonly string[]): Promise<never> {
+  async #pause(key: string, asked: readonly Plan[], slots: readonly Slot[], approved: readonly string[]): Promise<never> {
     const { life } = this;
-    const memo = approved.length > 0 ? json.encode({ approved }) : undefined;
+    for (const slot of slots) this.#unclaimed.delete(askOf(slot));
+    const others = [...this.#unclaimed.values()].map((terms) => ({ claim: fromJsonString(ClaimRequestSchema, terms) }));
+    const unclaimed = Object.fromEntries([...this.#unclaimed, ...slots.slice(0, MAX_CALLS).map((slot) => [askOf(slot), termsOf(slot)] as const)]);
+    const memo = approved.length > 0 ? json.encode({ approved, unclaimed }) : undefined;
     const { turn } = await life.fly(undefined, async (flight) => {
       await this.journal.flush(flight);
       // The calls beside it are named too, or the ledger would take one that overtakes it for a change of mind.
       const plans = [...new Set([...asked, ...this.line.guarded])].slice(0, MAX_CALLS);
-      const calls = await pausedCalls(life, flight, plans.map((plan) => ({ ask: { plans: [plan] } })));
+      const calls = [...(await pausedCalls(life, flight, plans.map((plan) => ({ ask: { plans: [plan] } })))), ...others].slice(0, MAX_CALLS);
       return must(await life.send("pauseTurn", { key: `pause ${Buffer.byteLength(key) > MAX_KEY ? sha256(key) : key}`, calls, memo, seen: flight.seen }, flight));
     });
     const paused = new LedgerError("paused", `${life.ref.task}/${life.ref.step} waits for an approval`, { approval: turn, key });
@@ -121,6 +134,16 @@ export class Guards {
     if (!this.line.isInCall) await released;
     throw paused;
   }
+}
+
+/** Is the same for the claims of one slot that have one purpose and key. */
+function askOf({ intent, terms }: Slot): string {
+  return digestOf({}, intent, terms);
+}
+
+/** Without the request, which may be large. The name of the call covers that. */
+function termsOf({ intent, provider, budget, amount, amountIsZero, terms, needs }: Slot): string {
+  return toJsonString(ClaimRequestSchema, create(ClaimRequestSchema, { intent, provider, budget, amount, amountIsZero, terms, needs, strict: true }));
 }
 
 function sha256(text: string): string {

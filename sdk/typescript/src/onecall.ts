@@ -14,7 +14,7 @@ export interface FirstCall {
   readonly effect: Asked;
   readonly plan: Plan;
   readonly claim?: RequestOf<"claim">;
-  /** Goes in its place if a guard must come first. A finished step gives its result only to the call that it made. */
+  /** Goes in its place if a guard or a price must come first. A finished step gives its result only to the call that it made. */
   readonly compare?: RequestOf<"claim">;
   /** The grant that came with the Begin, until the call takes it. */
   granted?: ClaimResponse;
@@ -23,7 +23,7 @@ export interface FirstCall {
 /** The `finish` of such a call. */
 export const itsReceipt = (receipt: unknown): unknown => receipt;
 
-/** Undefined if something must come before the claim is known: a price, or an error in the effect. */
+/** Undefined if the effect has an error. */
 export function firstCallOf(life: Life, effect: Asked, kind: ProviderKind | undefined, traceId: string): FirstCall | undefined {
   if (life.observed) return undefined;
   try {
@@ -31,7 +31,7 @@ export function firstCallOf(life: Life, effect: Asked, kind: ProviderKind | unde
     const { slot } = plan;
     const copy = { claimId: randomUUID(), seq: 1n, raisesSeq: true, follows: slot.follows && { ...slot.follows, seq: 1n }, workerTimeMs: BigInt(Math.floor(Date.now())), traceId };
     const claim = Object.assign({ strict: true, standsAlone: life.standsAlone, startUnread: startUnread(kind) }, slot, copy);
-    if (plan.price) return undefined;
+    if (plan.price) return { effect, plan, compare: { ...claim, request: plan.request, dry: { needsOnly: true } } };
     return effect.before ? { effect, plan, compare: claim } : { effect, plan, claim };
   } catch {
     return undefined; // The attempt meets it again, unless the step is done.

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { AsyncLocalStorage } from "node:async_hooks";
 import { test } from "node:test";
-import { type Attempt, type Claim, Declined, type Grant, idempotentCheck, json, Ledger, type LedgerError, lookupCheck } from "intentledger";
+import { type Attempt, type Basis, type Claim, Declined, type Grant, idempotentCheck, json, Ledger, type LedgerError, lookupCheck } from "intentledger";
 import { eventually } from "./cluster.js";
 import { charging, fixture } from "./hotel.js";
 
@@ -66,6 +66,36 @@ test("such a stray call is made good by no other, and also stops another task's 
   const other = { ...step, task: `${step.task}-other` };
   for (const later of [{ ...step, step: "later" }, other]) await assert.rejects(ledger.run(later, work), { code: "unmet", message: /whose attempt is over/ });
   assert.equal(await ledger.run({ ...other, requires: [stay.intent] }, work), "booked");
+});
+
+test("a failed step's straggler stops only those steps of other tasks that make no call of their own", async () => {
+  const { hotel, step, stay } = await trip();
+  const book = ledger.protect({ ...stay, request: (name: string) => name, call: (_: string, grant) => hotel.book(grant) });
+  let inFailedAttempt = AsyncLocalStorage.snapshot();
+  await assert.rejects(ledger.run(step, () => ((inFailedAttempt = AsyncLocalStorage.snapshot()), assert.fail("a crash"))), /a crash/);
+  const [other, straggle] = [{ ...step, task: `${step.task}-other` }, () => inFailedAttempt(book, "harbour").catch(() => "sorry")];
+  await assert.rejects(ledger.run(other, straggle), { code: "unmet", message: /whose attempt is over/ });
+  assert.equal(await ledger.run(other, () => straggle().then(() => book("station"))), "room-1");
+});
+
+test("a finished step of one call hands its receipt to no other call that is priced from its needs", async () => {
+  const { hotel, step, stay } = await trip();
+  await ledger.perform({ ...step, step: "book" }, { ...stay, purpose: "book", currency: "usd", amount: 300 });
+  const pay = ledger.protect({ ...charging, name: "pay", provider: hotel, needs: [stay.intent], amount: (_: string, { total }) => total, call: (_: string, grant) => hotel.book(grant) });
+  assert.deepEqual([await ledger.call(step, pay, "visa"), await ledger.call(step, pay, "visa")], ["room-2", "room-2"]);
+  await assert.rejects(ledger.call(step, pay, "amex"), { code: "differs" });
+
+  const mail = (subject: string) => ledger.perform({ ...step, step: "mail" }, { ...stay, intent: { kind: "mail", subject }, needs: [stay.intent], request: ({ total }: Basis) => total });
+  assert.deepEqual([await mail("ann"), await mail("ann")], ["room-3", "room-3"]);
+  await assert.rejects(mail("bob"), { code: "differs" });
+});
+
+test("a step of one call needs an input if its tool is wrapped", async () => {
+  const { hotel, step, stay } = await trip();
+  const book = ledger.protect({ ...stay, request: (name: string) => name, call: (_: string, grant) => hotel.book(grant) });
+  const wrapped = (name: string) => book(name.trim());
+  await assert.rejects(ledger.call(step, wrapped, "harbour"), { code: "invalid", message: /give the step an input/ });
+  assert.equal(await ledger.call({ ...step, input: "harbour" }, wrapped, "harbour"), "room-1");
 });
 
 test("a call that does not say what it books is refused before it is sent, also by an observer", async () => {

@@ -156,3 +156,14 @@ test("a question about the whole step does not lose the yes to an earlier call",
   const { approval, key } = await questionOf(run(work(false), { approval: (await questionOf(run(work(false)))).approval }));
   assert.deepEqual([key, await run(work(true), { approval }), sent], ["Sign off?", "done", ["Ann"]]);
 });
+
+test("an approved call whose branch was slow keeps its yes", async () => {
+  const { sent, asking, run } = await open();
+  const inOrder = (...kinds: string[]) => async (a: Attempt) => {
+    for (const kind of kinds) await a.perform(asking(kind, { intent: { kind } }));
+  };
+  const first = await questionOf(run(inOrder("room", "flight")));
+  const { approval } = await questionOf(run(inOrder("flight", "room"), { approval: first.approval }));
+  await run(inOrder("room", "flight"), { approval });
+  assert.deepEqual(sent, ["room", "flight"]);
+});

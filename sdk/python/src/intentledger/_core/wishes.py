@@ -1,5 +1,6 @@
 """One effect answers one call of an attempt, or "keep" would drop a second mail without a word."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from .._gen.intentledger.v1 import ledger_pb as pb
@@ -11,8 +12,8 @@ _TAKEN = "Not done: another call of this attempt already has the effect below. A
 
 
 class _Answered(NamedTuple):
-    call: int
-    """A hash, since a request may be large."""
+    call: int | None
+    """A hash, since a request may be large. None for a call of an earlier attempt."""
     differs: bool
 
 
@@ -21,6 +22,11 @@ class Wishes:
 
     def __init__(self) -> None:
         self._first: dict[str, _Answered] = {}
+
+    def recall(self, tokens: Iterable[str]) -> None:
+        """Takes on the effects that have answered the calls which a resumed graph will not make again."""
+        for token in tokens:
+            self._first.setdefault(token, _Answered(None, differs=False))
 
     def note(self, effect: Effect, answer: pb.ClaimResponse) -> Differs | None:
         """Gives the refusal of a second, different call. A model is told what was kept, so its call is not refused."""
