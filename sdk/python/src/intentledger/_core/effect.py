@@ -16,7 +16,7 @@ class Effect:
     price: Callable[[Needs], pb.ClaimRequest] | None = None
     """Completes `request` from the effects that it needs. It runs the caller's code, so not on the core's thread."""
     unpriced: pb.ClaimRequest | None = None
-    """In a step of one call that has a `price`: as much of its claim as is known before its needs are."""
+    """With a `price`: as much of its claim as is known before its needs are."""
     maker: Maker | None = None
     """Its function, if the caller has not stated what the call is."""
     by_model: bool = False
