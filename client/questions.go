@@ -28,7 +28,7 @@ type questions struct {
 
 type memo struct {
 	Approved []string `json:"approved,omitempty"` // The names of calls: see guard.nameUnder.
-	// Waiting has, by name, the claims of the approved calls that have not got to the ledger yet. A later question
+	// Waiting has, by name, the claims of the approved calls that have no effect yet. A later question
 	// lists them too, since the ledger holds a run to the calls that its approval lists.
 	Waiting map[string][][]byte `json:"waiting,omitempty"`
 }
@@ -42,8 +42,8 @@ func (q *questions) takeUp(approval string, stored []*v1.PausedTurn) {
 	}
 }
 
-// answered takes a guard, or nil, whose call the ledger has answered.
-func (q *questions) answered(g *guard) {
+// made takes a guard, or nil, whose call has got its effect.
+func (q *questions) made(g *guard) {
 	if g == nil {
 		return
 	}

@@ -7,6 +7,6 @@ A room had its yes. In the next run the flight came to its guard first, and aske
 
 **Cause.** The flight's question listed only the calls that were in their guards. The ledger took the room for another choice in the flight's place.
 
-**Fix.** As in Go, a question also lists the approved calls whose claims the ledger has yet to answer.
+**Fix.** As in Go, a question also lists the approved calls that have yet to be made.
 
 **Tests.** `test_an_approved_call_whose_branch_was_slow_keeps_its_yes`, and the same in `sdk/typescript/test/guards.test.ts`.

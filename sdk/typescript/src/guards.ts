@@ -2,7 +2,7 @@
 //
 // A guard that looked at its step's approval could not be told from one that only checks a limit, so a room's yes could pay for a
 // flight. A guard therefore calls `ask` in every run. A question's memo names its call, and those that were approved on the way to it.
-// The ledger holds a run to the calls that its question lists, so that also lists the approved ones which have yet to be claimed.
+// The ledger holds a run to the calls that its question lists, so that also lists the approved ones which have yet to be made.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { createHash, randomUUID } from "node:crypto";
 import { create, fromJsonString, toJsonString } from "@bufbuild/protobuf";
@@ -41,8 +41,8 @@ const running = new AsyncLocalStorage<Running>();
 export class Guards {
   /** Names the calls that the step's approval covers. */
   readonly #approved: string[];
-  /** By `askOf`, the terms of those of them whose claims the ledger has not answered. */
-  readonly #unclaimed: Map<string, string>;
+  /** By `askOf`, the terms of those of them that have no effect yet. */
+  readonly #unmade: Map<string, string>;
   /** An attempt asks only one question, so that no approval can be taken for the answer to another. */
   #asking: Promise<never> | undefined;
 
@@ -55,8 +55,8 @@ export class Guards {
     private readonly line: Line,
   ) {
     const memo = begun.paused.find(({ id }) => id === life.step.approval)?.memo;
-    const { approved, unclaimed } = ((memo && json.decode(memo)) ?? {}) as { approved?: unknown; unclaimed?: Record<string, string> };
-    this.#unclaimed = new Map(Object.entries(unclaimed ?? {}));
+    const { approved, unmade } = ((memo && json.decode(memo)) ?? {}) as { approved?: unknown; unmade?: Record<string, string> };
+    this.#unmade = new Map(Object.entries(unmade ?? {}));
     this.#approved = Array.isArray(approved) ? approved.map(String) : [];
   }
 
@@ -74,9 +74,9 @@ export class Guards {
     if (!toolCallOf(this.life)) flight.guard = this.#approved.length > 0 && guard.asks.length === 0 ? Guard.ASKED_NOBODY : Guard.PASSED;
   }
 
-  /** Notes that the ledger has answered a call's claim. */
-  answered(slot: Slot): void {
-    if (this.#unclaimed.size > 0) this.#unclaimed.delete(askOf(slot));
+  /** Notes that a call has got its effect. */
+  made(slot: Slot): void {
+    if (this.#unmade.size > 0) this.#unmade.delete(askOf(slot));
   }
 
   async pause(key: string): Promise<never> {
@@ -117,10 +117,10 @@ export class Guards {
 
   async #pause(key: string, asked: readonly Plan[], slots: readonly Slot[], approved: readonly string[]): Promise<never> {
     const { life } = this;
-    for (const slot of slots) this.#unclaimed.delete(askOf(slot));
-    const others = [...this.#unclaimed.values()].map((terms) => ({ claim: fromJsonString(ClaimRequestSchema, terms) }));
-    const unclaimed = Object.fromEntries([...this.#unclaimed, ...slots.slice(0, MAX_CALLS).map((slot) => [askOf(slot), termsOf(slot)] as const)]);
-    const memo = approved.length > 0 ? json.encode({ approved, unclaimed }) : undefined;
+    for (const slot of slots) this.#unmade.delete(askOf(slot));
+    const others = [...this.#unmade.values()].map((terms) => ({ claim: fromJsonString(ClaimRequestSchema, terms) }));
+    const unmade = Object.fromEntries([...this.#unmade, ...slots.slice(0, MAX_CALLS).map((slot) => [askOf(slot), termsOf(slot)] as const)]);
+    const memo = approved.length > 0 ? json.encode({ approved, unmade }) : undefined;
     const { turn } = await life.fly(undefined, async (flight) => {
       await this.journal.flush(flight);
       // The calls beside it are named too, or the ledger would take one that overtakes it for a change of mind.

@@ -167,3 +167,14 @@ test("an approved call whose branch was slow keeps its yes", async () => {
   await run(inOrder("room", "flight"), { approval });
   assert.deepEqual(sent, ["room", "flight"]);
 });
+
+test("a declined call is still held to its amount after a later yes", async () => {
+  const { hotel, asking, run } = await open();
+  const payout = (subject: string, more = {}) => asking(subject, { intent: { kind: "payout", subject }, inLoop: true, ...more });
+  const goOn = (error: LedgerError) => (error.code === "not_performed" ? undefined : Promise.reject(error));
+  const work = (call: Effect<string>["call"]) => (a: Attempt) => a.perform(payout("ann", { call })).catch(goOn).then(() => a.perform(payout("bob")));
+  const frozen = work(() => Promise.reject(new Declined("frozen")));
+  const { approval } = await questionOf(run(frozen, { approval: (await questionOf(run(frozen))).approval }));
+  await assert.rejects(run(frozen, { approval }), { code: "unmet" });
+  await assert.rejects(run(work((grant) => (grant.charged(900), hotel.book(grant))), { approval }), { code: "stale" });
+});
