@@ -47,24 +47,37 @@ func newArchive(t *testing.T, partitions int, args ...string) *archive {
 	return &archive{Cluster: c, t: t, ledger: ledger, results: map[string][]byte{}}
 }
 
-// add finishes tasks, so many at once, and waits until every replica has applied them.
+// add finishes tasks, so many at once, and waits until every replica has applied them. Tasks that are added one at a
+// time have the same order in every node's log. A node that lagged could otherwise write two partitions' in either order.
 func (a *archive) add(prefix string, count, size, atOnce int) (tasks []string) {
 	for i := range count {
 		task := fmt.Sprint(prefix, "-", i)
 		tasks = append(tasks, task)
 		a.results[task] = bytes.Repeat([]byte("<"+task+">"), size)[:size]
 	}
-	a.each(tasks, atOnce, func(task string) error {
+	finish := func(task string) error {
 		_, err := a.run(task, a.results[task])
 		return err
-	})
+	}
+	if atOnce > 1 {
+		a.each(tasks, atOnce, finish)
+		a.awaitReplicas()
+		return tasks
+	}
+	for _, task := range tasks {
+		must(a.t, finish(task))
+		a.awaitReplicas()
+	}
+	return tasks
+}
+
+func (a *archive) awaitReplicas() {
 	until(a.t, "every replica has the tasks", func() bool {
 		v := look(a.t, a.Nodes[0])
 		return v.whole() && !slices.ContainsFunc(v.Partitions, func(p *v1.PartitionStatus) bool {
 			return slices.ContainsFunc(p.Replicas, func(r *v1.ReplicaStatus) bool { return r.AppliedIndex != p.Replicas[0].LastIndex })
 		})
 	})
-	return tasks
 }
 
 func (a *archive) each(tasks []string, atOnce int, do func(task string) error) {
@@ -164,6 +177,19 @@ func (a *archive) harmAllButOneCopy(pattern string, tasks []string) (paths []str
 	return paths
 }
 
+// wantACopyInALog fails if the harm has left one of the tasks whole in no node's log, since nothing could then mend it.
+func (a *archive) wantACopyInALog(tasks []string) {
+	var logs []byte
+	for _, n := range a.Nodes {
+		logs = append(logs, a.read(n, "log/*.log")...)
+	}
+	for _, task := range tasks {
+		if !bytes.Contains(logs, a.results[task]) {
+			a.t.Fatalf("the test itself has harmed every copy of %s", task)
+		}
+	}
+}
+
 // removeParities leaves a node nothing to mend those files from but its peers.
 func (a *archive) removeParities(paths []string) {
 	for _, path := range paths {
@@ -230,6 +256,7 @@ func TestDamageToStateAndLogOnAllNodesLosesNothing(t *testing.T) {
 				for i, n := range a.Nodes {
 					a.harmTask(n, "log/*.log", recent[12+2*i], 0, zeroSector) // with the head of its frame
 				}
+				a.wantACopyInALog(recent)
 				damagedAt := time.Now()
 				a.onAll((*localcluster.Node).Start)
 
