@@ -44,7 +44,7 @@ func adviseOnSignature(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, backup.ErrUnsigned):
-		return fmt.Errorf("the backup: %w. If it is from a salvage, a keyless cluster or a level below 5, and nobody else could write to it, give --unsigned", err)
+		return fmt.Errorf("the backup: %w. If it is from a salvage, a keyless cluster or a release before 0.7.0, and nobody else could write to it, give --unsigned", err)
 	case errors.Is(err, certs.ErrOtherAuthority):
 		return fmt.Errorf("the backup: %w. If the cluster has new certificates, give the old ca.crt as --signed-by", err)
 	case errors.Is(err, certs.ErrRevoked):

@@ -1414,7 +1414,7 @@ type Key struct {
 	Revoked   bool                   `protobuf:"varint,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// It works again once it is confirmed. It came from a backup, or from a key that has been revoked.
 	Suspended     bool   `protobuf:"varint,80,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	MadeBy        string `protobuf:"bytes,81,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"`                    // The name of the key that created it. Empty for a first key, or one from before level 5.
+	MadeBy        string `protobuf:"bytes,81,opt,name=made_by,json=madeBy,proto3" json:"made_by,omitempty"`                    // The name of the key that created it. Empty for a first key, or one from before 0.7.0.
 	Scope         *Scope `protobuf:"bytes,125,opt,name=scope,proto3" json:"scope,omitempty"`                                   // Absent: it may do all that its role may.
 	ExpiresAtMs   int64  `protobuf:"varint,126,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"` // Unix time, or 0 for never.
 	unknownFields protoimpl.UnknownFields
@@ -1508,13 +1508,12 @@ func (x *Key) GetExpiresAtMs() int64 {
 }
 
 type CreateKeyRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Namespace string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Role      Role                   `protobuf:"varint,3,opt,name=role,proto3,enum=intentledger.v1.Role" json:"role,omitempty"`
-	// These need cluster level 5.
-	Scope         *Scope `protobuf:"bytes,125,opt,name=scope,proto3" json:"scope,omitempty"`
-	ExpiresAtMs   int64  `protobuf:"varint,126,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"` // No later than that of the caller's own key.
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Role          Role                   `protobuf:"varint,3,opt,name=role,proto3,enum=intentledger.v1.Role" json:"role,omitempty"`
+	Scope         *Scope                 `protobuf:"bytes,125,opt,name=scope,proto3" json:"scope,omitempty"`
+	ExpiresAtMs   int64                  `protobuf:"varint,126,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"` // No later than that of the caller's own key.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

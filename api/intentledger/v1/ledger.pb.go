@@ -295,7 +295,7 @@ type StartUnread int32
 
 const (
 	StartUnread_START_UNREAD_UNSPECIFIED StartUnread = 0 // Never: the caller may send its call at once.
-	StartUnread_START_UNREAD_IF_NEEDED   StartUnread = 1 // If the provider's settings have needs_token. From cluster level 2 on.
+	StartUnread_START_UNREAD_IF_NEEDED   StartUnread = 1 // If the provider's settings have needs_token.
 	StartUnread_START_UNREAD_ALWAYS      StartUnread = 2 // The caller knows that no call can go without the token.
 )
 
@@ -1123,7 +1123,7 @@ type Claim struct {
 	WrittenOff     bool       `protobuf:"varint,33,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`                                   // A person has accepted that it stands unwanted. Needs ignore it.
 	Refunded       int64      `protobuf:"varint,34,opt,name=refunded,proto3" json:"refunded,omitempty"`                                                         // What amendments gave back, of it and of the effects that it replaces, while their needs stood.
 	// Names the claim's present state and loose ends, for Finding.version. Only in GetTask,
-	// GetStanding, FindClaim and ListWaiting, and 0 below cluster level 2.
+	// GetStanding, FindClaim and ListWaiting.
 	Version uint64 `protobuf:"varint,35,opt,name=version,proto3" json:"version,omitempty"`
 	// The answer had no room for its request, receipt and amended. A provisional adoption returns an effect whole.
 	PayloadsLeftOut bool `protobuf:"varint,36,opt,name=payloads_left_out,json=payloadsLeftOut,proto3" json:"payloads_left_out,omitempty"`
@@ -1685,7 +1685,7 @@ type BeginRequest struct {
 	// judged on that turn's view, whatever its seen. "0" is an approval whose id is lost, and has the step's oldest view.
 	Approval string `protobuf:"bytes,71,opt,name=approval,proto3" json:"approval,omitempty"`
 	// As in a Finish, which must meet both lists. If the attempt is released while these are unmet, what the
-	// step has done is listed. It is ignored below cluster level 5.
+	// step has done is listed.
 	Requires []*Intent `protobuf:"bytes,50,rep,name=requires,proto3" json:"requires,omitempty"`
 	// A claim that the attempt would send next, to be granted in the same write. Its attempt, seen and wait_ms are ignored.
 	// Only a step's first attempt gets it, and only if it would be granted at once. Otherwise it changes nothing.
@@ -1849,7 +1849,7 @@ type BeginResponse struct {
 	Result    []byte                 `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	Decisions []*Decision            `protobuf:"bytes,4,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	Inherited []*Claim               `protobuf:"bytes,5,rep,name=inherited,proto3" json:"inherited,omitempty"` // Earlier attempts' claims that still hold a slot.
-	// What the attempt has seen of the task. It is opaque text, and empty below cluster level 2. Send it as
+	// What the attempt has seen of the task. It is opaque text. Send it as
 	// `seen`, and save it with a run or an approval that a later attempt may carry on.
 	View      string   `protobuf:"bytes,6,opt,name=view,proto3" json:"view,omitempty"`
 	Cancelled []*Claim `protobuf:"bytes,7,rep,name=cancelled,proto3" json:"cancelled,omitempty"` // Effects that earlier attempts cancelled, replaced or swapped, oldest first.
@@ -1857,9 +1857,9 @@ type BeginResponse struct {
 	Briefing string        `protobuf:"bytes,8,opt,name=briefing,proto3" json:"briefing,omitempty"`
 	Briefed  []string      `protobuf:"bytes,9,rep,name=briefed,proto3" json:"briefed,omitempty"` // The tokens that the briefing shows as standing.
 	Paused   []*PausedTurn `protobuf:"bytes,70,rep,name=paused,proto3" json:"paused,omitempty"`  // The step's paused turns, oldest first.
-	// The grant of the request's claim. If it is absent, as always below cluster level 5, send that claim by itself.
+	// The grant of the request's claim. If it is absent, send that claim by itself.
 	Claim         *ClaimResponse `protobuf:"bytes,100,opt,name=claim,proto3" json:"claim,omitempty"`
-	Level         uint32         `protobuf:"varint,101,opt,name=level,proto3" json:"level,omitempty"` // The cluster's. It is 0 from a leader of 0.6.0, which ignores all fields of level 5.
+	Level         uint32         `protobuf:"varint,101,opt,name=level,proto3" json:"level,omitempty"` // The cluster's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2248,7 +2248,7 @@ type FinishRequest struct {
 	Calls          []*CallOutcome `protobuf:"bytes,5,rep,name=calls,proto3" json:"calls,omitempty"`
 	LeaveUnfounded bool           `protobuf:"varint,6,opt,name=leave_unfounded,json=leaveUnfounded,proto3" json:"leave_unfounded,omitempty"` // Finish although claims are unfounded by this step. They stay listed until another step mends them.
 	AllowUndone    bool           `protobuf:"varint,70,opt,name=allow_undone,json=allowUndone,proto3" json:"allow_undone,omitempty"`         // Finish although a call of a turn was rejected, or was paused and never made.
-	Decisions      []*Decision    `protobuf:"bytes,100,rep,name=decisions,proto3" json:"decisions,omitempty"`                                // Journaled first, as with revise, even if the Finish is then refused. From cluster level 5 on.
+	Decisions      []*Decision    `protobuf:"bytes,100,rep,name=decisions,proto3" json:"decisions,omitempty"`                                // Journaled first, as with revise, even if the Finish is then refused.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2595,7 +2595,7 @@ type ClaimRequest struct {
 	Turn     *TurnRef `protobuf:"bytes,70,opt,name=turn,proto3" json:"turn,omitempty"`                               // The call of an open turn that this is for. In a group, the first claim's counts.
 	Guard    Guard    `protobuf:"varint,71,opt,name=guard,proto3,enum=intentledger.v1.Guard" json:"guard,omitempty"` // Matters only if the attempt carries on a question that a guard has asked.
 	// Limits that many tasks share. The amount must fit each, or the claim is OVER_BUDGET. A follow-up or an
-	// amendment also has those of its sale. From cluster level 5 on.
+	// amendment also has those of its sale.
 	Accounts []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// No other task of the namespace may have an exclusive claim whose intent overlaps this one's: CONFLICT. The
 	// intent needs a subject. wait_ms waits for a holder that is under way or in doubt.
@@ -3028,7 +3028,7 @@ type TurnCall struct {
 	OpenEnded bool        `protobuf:"varint,72,opt,name=open_ended,json=openEnded,proto3" json:"open_ended,omitempty"`     // It may ask for more, so it succeeds only with an EndTurnCall. An id with no ask, or with several, always is.
 	Queued    bool        `protobuf:"varint,73,opt,name=queued,proto3" json:"queued,omitempty"`                            // It cannot start until another call has ended. If it only repeats an inherited effect, that is kept at once.
 	Edited    bool        `protobuf:"varint,74,opt,name=edited,proto3" json:"edited,omitempty"`                            // A person changed it while approving it, so it is not compared with the paused call.
-	// In a pause, from cluster level 6 on: a digest of the tool's name and arguments. The call's claims are then held to
+	// In a pause: a digest of the tool's name and arguments. The call's claims are then held to
 	// the amounts in this pause. One that is refused for want of any is known to the next question with this wording.
 	Wording string  `protobuf:"bytes,75,opt,name=wording,proto3" json:"wording,omitempty"`
 	Shown   []int64 `protobuf:"varint,76,rep,packed,name=shown,proto3" json:"shown,omitempty"` // With wording, if the call's amount is not known: up to 64 whole numbers from its arguments.
@@ -3466,7 +3466,7 @@ type PauseTurnRequest struct {
 	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Names the conversation or the workflow that asks. An earlier attempt's turn with this key is forgotten, so its id is STALE.
 	Key           string      `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Calls         []*TurnCall `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"` // Those that wait for the answer. From cluster level 6 on, a claim that no tool call makes has no id.
+	Calls         []*TurnCall `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"` // Those that wait for the answer. A claim that no tool call makes has no id.
 	Seen          string      `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
 	Memo          []byte      `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"` // Whatever the caller will need on the resume.
 	unknownFields protoimpl.UnknownFields
@@ -4138,7 +4138,7 @@ type MarkRequest struct {
 	// The actual amount, noted as soon as the tool knows it. An increase that does not fit the budget is OVER_BUDGET.
 	// With it, read says that the call may have left, so the amount is recorded unjudged, unless the claim is unread.
 	Amount *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
-	// With an amount: higher than that of the claim's last Mark with one. From cluster level 3 on a lower one
+	// With an amount: higher than that of the claim's last Mark with one. A lower one
 	// is CONFLICT, so a late copy cannot put an old amount back.
 	Seq           uint64 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
 	Started       bool   `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"` // The tool is about to run, and could call without its token. No miss voids the claim until a Mark says read, or a Fail comes.
@@ -4422,7 +4422,7 @@ type FailRequest struct {
 	Attempt  *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Token    string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	Declined bool                   `protobuf:"varint,3,opt,name=declined,proto3" json:"declined,omitempty"` // No send under this token acted or can. Otherwise: in doubt.
-	// The call may have gone out without its token, so ABSENT does not void the claim. It is ignored below cluster level 5.
+	// The call may have gone out without its token, so ABSENT does not void the claim.
 	TokenUnread   bool `protobuf:"varint,85,opt,name=token_unread,json=tokenUnread,proto3" json:"token_unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4973,7 +4973,7 @@ type SetTaskRequest struct {
 	// task's first settings succeeds too, and leaves later ones as they are.
 	SettingsVersion uint64            `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	Currencies      map[string]string `protobuf:"bytes,40,rep,name=currencies,proto3" json:"currencies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // By the name of a budget. It then refuses claims in any other.
-	Deadline        *Deadline         `protobuf:"bytes,50,opt,name=deadline,proto3" json:"deadline,omitempty"`                                                                               // Absent: the task keeps the one that it has. From cluster level 5 on.
+	Deadline        *Deadline         `protobuf:"bytes,50,opt,name=deadline,proto3" json:"deadline,omitempty"`                                                                               // Absent: the task keeps the one that it has.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }

@@ -1585,7 +1585,7 @@ type CloseTaskRequest struct {
 	// Shrink the task to a tombstone once it has been settled for this long. 0: never.
 	// Less than a week needs an operator.
 	RetentionMs uint64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	// If the task was closed with a longer retention or none, this one takes its place. Needs an operator, and level 2.
+	// If the task was closed with a longer retention or none, this one takes its place. Needs an operator.
 	ShortenRetention bool `protobuf:"varint,5,opt,name=shorten_retention,json=shortenRetention,proto3" json:"shorten_retention,omitempty"`
 	// The task stops counting against its accounts, and gives up its exclusive slots, though its effects may stand.
 	// It may have been closed before. Needs an operator.
@@ -1909,7 +1909,7 @@ type ImportRequest struct {
 	ToolVariant   uint32   `protobuf:"varint,20,opt,name=tool_variant,json=toolVariant,proto3" json:"tool_variant,omitempty"`
 	OtherVariants []uint32 `protobuf:"varint,21,rep,packed,name=other_variants,json=otherVariants,proto3" json:"other_variants,omitempty"`
 	Decimals      []byte   `protobuf:"bytes,22,opt,name=decimals,proto3" json:"decimals,omitempty"`
-	// A follow-up needs level 6. It has of, and key and step_key as in a Report, with which it counts once. It keeps its token, needs
+	// A follow-up has of, and key and step_key as in a Report, with which it counts once. It keeps its token, needs
 	// and accounts, and an ADD its intent. A RELEASE has the amount 0, or all that is held.
 	// An observer's terms are as in a ClaimRequest.
 	Terms *Terms `protobuf:"bytes,40,opt,name=terms,proto3" json:"terms,omitempty"`
@@ -1917,7 +1917,7 @@ type ImportRequest struct {
 	Accounts  []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Exclusive bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	MadeAtMs  int64    `protobuf:"varint,112,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // Unix time, which picks the accounts' periods and the statement that should show it. 0: now.
-	// The rest go with claimed_amount, from level 6 on. With amount_unknown, sent_amount and no receipt such a call has ended unclearly, and is IN_DOUBT.
+	// The rest go with claimed_amount. With amount_unknown, sent_amount and no receipt such a call has ended unclearly, and is IN_DOUBT.
 	SentAmount    *int64    `protobuf:"varint,113,opt,name=sent_amount,json=sentAmount,proto3,oneof" json:"sent_amount,omitempty"`                       // That of a call which ended unclearly.
 	TokenRead     bool      `protobuf:"varint,114,opt,name=token_read,json=tokenRead,proto3" json:"token_read,omitempty"`                                // That call carried its token, so a check's miss counts.
 	AmountIsZero  bool      `protobuf:"varint,115,opt,name=amount_is_zero,json=amountIsZero,proto3" json:"amount_is_zero,omitempty"`                     // As in a ClaimRequest.

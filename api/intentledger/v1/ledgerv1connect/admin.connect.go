@@ -170,7 +170,7 @@ type AdminClient interface {
 	// Lets a suspended key work again.
 	ConfirmKey(context.Context, *v1.ConfirmKeyRequest) (*v1.ConfirmKeyResponse, error)
 	ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error)
-	// Who has changed keys, providers and limits, from cluster level 5 on. Linearizable.
+	// Who has changed keys, providers and limits. Linearizable.
 	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 }
 
@@ -202,7 +202,7 @@ type AdminHandler interface {
 	// Lets a suspended key work again.
 	ConfirmKey(context.Context, *v1.ConfirmKeyRequest) (*v1.ConfirmKeyResponse, error)
 	ListKeys(context.Context, *v1.ListKeysRequest) (*v1.ListKeysResponse, error)
-	// Who has changed keys, providers and limits, from cluster level 5 on. Linearizable.
+	// Who has changed keys, providers and limits. Linearizable.
 	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 }
 

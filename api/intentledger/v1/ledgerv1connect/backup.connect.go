@@ -111,7 +111,7 @@ type BackupClient interface {
 	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
 	// Says that the cluster has lost writes which a backup holds. The partition is then held.
 	ReportLoss(context.Context, *v1.ReportLossRequest) (*v1.ReportLossResponse, error)
-	// Has the node vouch for the key that signs a backup. It is unimplemented without --certs, and below level 5.
+	// Has the node vouch for the key that signs a backup. It is unimplemented without --certs.
 	EndorseSigner(context.Context, *v1.EndorseSignerRequest) (*v1.EndorseSignerResponse, error)
 	// These two are for a cluster that Init made to take a backup. A repeat changes nothing.
 	RestoreCatalog(context.Context, *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error)
@@ -134,7 +134,7 @@ type BackupHandler interface {
 	ReadLog(context.Context, *v1.ReadLogRequest) (*v1.ReadLogResponse, error)
 	// Says that the cluster has lost writes which a backup holds. The partition is then held.
 	ReportLoss(context.Context, *v1.ReportLossRequest) (*v1.ReportLossResponse, error)
-	// Has the node vouch for the key that signs a backup. It is unimplemented without --certs, and below level 5.
+	// Has the node vouch for the key that signs a backup. It is unimplemented without --certs.
 	EndorseSigner(context.Context, *v1.EndorseSignerRequest) (*v1.EndorseSignerResponse, error)
 	// These two are for a cluster that Init made to take a backup. A repeat changes nothing.
 	RestoreCatalog(context.Context, *v1.RestoreCatalogRequest) (*v1.RestoreCatalogResponse, error)

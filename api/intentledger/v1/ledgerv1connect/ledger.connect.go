@@ -268,7 +268,7 @@ type LedgerClient interface {
 	Fail(context.Context, *v1.FailRequest) (*v1.FailResponse, error)
 	Resolve(context.Context, *v1.ResolveRequest) (*v1.ResolveResponse, error)
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
-	// Turns and approvals, from cluster level 5 on. docs/turns.md has the rules.
+	// Turns and approvals. docs/turns.md has the rules.
 	OpenTurn(context.Context, *v1.OpenTurnRequest) (*v1.OpenTurnResponse, error)
 	EndTurnCall(context.Context, *v1.EndTurnCallRequest) (*v1.EndTurnCallResponse, error)
 	PauseTurn(context.Context, *v1.PauseTurnRequest) (*v1.PauseTurnResponse, error)
@@ -307,7 +307,7 @@ type LedgerHandler interface {
 	Fail(context.Context, *v1.FailRequest) (*v1.FailResponse, error)
 	Resolve(context.Context, *v1.ResolveRequest) (*v1.ResolveResponse, error)
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
-	// Turns and approvals, from cluster level 5 on. docs/turns.md has the rules.
+	// Turns and approvals. docs/turns.md has the rules.
 	OpenTurn(context.Context, *v1.OpenTurnRequest) (*v1.OpenTurnResponse, error)
 	EndTurnCall(context.Context, *v1.EndTurnCallRequest) (*v1.EndTurnCallResponse, error)
 	PauseTurn(context.Context, *v1.PauseTurnRequest) (*v1.PauseTurnResponse, error)

@@ -254,13 +254,13 @@ type ReviewClient interface {
 	FindClaim(context.Context, *v1.FindClaimRequest) (*v1.FindClaimResponse, error)
 	// Searches tasks' names. There is no index of them: each page goes through a bounded share of all tasks.
 	ListTasks(context.Context, *v1.ListTasksRequest) (*v1.ListTasksResponse, error)
-	// A page of the namespace's entries, effects and loose ends. These two need cluster level 5.
+	// A page of the namespace's entries, effects and loose ends.
 	ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error)
 	// Needs an operator.
 	SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error)
 	// One provider's calls, for comparing with its statement. There is no index of them either.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
-	// These three need level 5 too. A search reads every task, unless an operator has turned the index on.
+	// A search reads every task, unless an operator has turned the index on.
 	SearchClaims(context.Context, *v1.SearchClaimsRequest) (*v1.SearchClaimsResponse, error)
 	SetIndex(context.Context, *v1.SetIndexRequest) (*v1.SetIndexResponse, error)
 	// It reads every task, unless the feed covers the period.
@@ -276,7 +276,7 @@ type ReviewClient interface {
 	GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetRetentionResponse, error)
 	PreviewRetention(context.Context, *v1.PreviewRetentionRequest) (*v1.PreviewRetentionResponse, error)
 	SetRetention(context.Context, *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error)
-	// Limits and slots that many tasks share, from cluster level 5 on. SetAccount needs an operator.
+	// Limits and slots that many tasks share. SetAccount needs an operator.
 	SetAccount(context.Context, *v1.SetAccountRequest) (*v1.SetAccountResponse, error)
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.GetAccountResponse, error)
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
@@ -303,13 +303,13 @@ type ReviewHandler interface {
 	FindClaim(context.Context, *v1.FindClaimRequest) (*v1.FindClaimResponse, error)
 	// Searches tasks' names. There is no index of them: each page goes through a bounded share of all tasks.
 	ListTasks(context.Context, *v1.ListTasksRequest) (*v1.ListTasksResponse, error)
-	// A page of the namespace's entries, effects and loose ends. These two need cluster level 5.
+	// A page of the namespace's entries, effects and loose ends.
 	ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.ReadFeedResponse, error)
 	// Needs an operator.
 	SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error)
 	// One provider's calls, for comparing with its statement. There is no index of them either.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
-	// These three need level 5 too. A search reads every task, unless an operator has turned the index on.
+	// A search reads every task, unless an operator has turned the index on.
 	SearchClaims(context.Context, *v1.SearchClaimsRequest) (*v1.SearchClaimsResponse, error)
 	SetIndex(context.Context, *v1.SetIndexRequest) (*v1.SetIndexResponse, error)
 	// It reads every task, unless the feed covers the period.
@@ -325,7 +325,7 @@ type ReviewHandler interface {
 	GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetRetentionResponse, error)
 	PreviewRetention(context.Context, *v1.PreviewRetentionRequest) (*v1.PreviewRetentionResponse, error)
 	SetRetention(context.Context, *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error)
-	// Limits and slots that many tasks share, from cluster level 5 on. SetAccount needs an operator.
+	// Limits and slots that many tasks share. SetAccount needs an operator.
 	SetAccount(context.Context, *v1.SetAccountRequest) (*v1.SetAccountResponse, error)
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.GetAccountResponse, error)
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)

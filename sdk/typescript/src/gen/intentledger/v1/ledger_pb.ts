@@ -343,7 +343,7 @@ export type Claim = Message<"intentledger.v1.Claim"> & {
 
   /**
    * Names the claim's present state and loose ends, for Finding.version. Only in GetTask,
-   * GetStanding, FindClaim and ListWaiting, and 0 below cluster level 2.
+   * GetStanding, FindClaim and ListWaiting.
    *
    * @generated from field: uint64 version = 35;
    */
@@ -590,7 +590,7 @@ export type BeginRequest = Message<"intentledger.v1.BeginRequest"> & {
 
   /**
    * As in a Finish, which must meet both lists. If the attempt is released while these are unmet, what the
-   * step has done is listed. It is ignored below cluster level 5.
+   * step has done is listed.
    *
    * @generated from field: repeated intentledger.v1.Intent requires = 50;
    */
@@ -662,7 +662,7 @@ export type BeginResponse = Message<"intentledger.v1.BeginResponse"> & {
   inherited: Claim[];
 
   /**
-   * What the attempt has seen of the task. It is opaque text, and empty below cluster level 2. Send it as
+   * What the attempt has seen of the task. It is opaque text. Send it as
    * `seen`, and save it with a run or an approval that a later attempt may carry on.
    *
    * @generated from field: string view = 6;
@@ -698,14 +698,14 @@ export type BeginResponse = Message<"intentledger.v1.BeginResponse"> & {
   paused: PausedTurn[];
 
   /**
-   * The grant of the request's claim. If it is absent, as always below cluster level 5, send that claim by itself.
+   * The grant of the request's claim. If it is absent, send that claim by itself.
    *
    * @generated from field: intentledger.v1.ClaimResponse claim = 100;
    */
   claim?: ClaimResponse | undefined;
 
   /**
-   * The cluster's. It is 0 from a leader of 0.6.0, which ignores all fields of level 5.
+   * The cluster's.
    *
    * @generated from field: uint32 level = 101;
    */
@@ -887,7 +887,7 @@ export type FinishRequest = Message<"intentledger.v1.FinishRequest"> & {
   allowUndone: boolean;
 
   /**
-   * Journaled first, as with revise, even if the Finish is then refused. From cluster level 5 on.
+   * Journaled first, as with revise, even if the Finish is then refused.
    *
    * @generated from field: repeated intentledger.v1.Decision decisions = 100;
    */
@@ -1216,7 +1216,7 @@ export type ClaimRequest = Message<"intentledger.v1.ClaimRequest"> & {
 
   /**
    * Limits that many tasks share. The amount must fit each, or the claim is OVER_BUDGET. A follow-up or an
-   * amendment also has those of its sale. From cluster level 5 on.
+   * amendment also has those of its sale.
    *
    * @generated from field: repeated string accounts = 110;
    */
@@ -1396,7 +1396,7 @@ export type TurnCall = Message<"intentledger.v1.TurnCall"> & {
   edited: boolean;
 
   /**
-   * In a pause, from cluster level 6 on: a digest of the tool's name and arguments. The call's claims are then held to
+   * In a pause: a digest of the tool's name and arguments. The call's claims are then held to
    * the amounts in this pause. One that is refused for want of any is known to the next question with this wording.
    *
    * @generated from field: string wording = 75;
@@ -1603,7 +1603,7 @@ export type PauseTurnRequest = Message<"intentledger.v1.PauseTurnRequest"> & {
   key: string;
 
   /**
-   * Those that wait for the answer. From cluster level 6 on, a claim that no tool call makes has no id.
+   * Those that wait for the answer. A claim that no tool call makes has no id.
    *
    * @generated from field: repeated intentledger.v1.TurnCall calls = 3;
    */
@@ -1979,7 +1979,7 @@ export type MarkRequest = Message<"intentledger.v1.MarkRequest"> & {
   amount?: bigint | undefined;
 
   /**
-   * With an amount: higher than that of the claim's last Mark with one. From cluster level 3 on a lower one
+   * With an amount: higher than that of the claim's last Mark with one. A lower one
    * is CONFLICT, so a late copy cannot put an old amount back.
    *
    * @generated from field: uint64 seq = 5;
@@ -2130,7 +2130,7 @@ export type FailRequest = Message<"intentledger.v1.FailRequest"> & {
   declined: boolean;
 
   /**
-   * The call may have gone out without its token, so ABSENT does not void the claim. It is ignored below cluster level 5.
+   * The call may have gone out without its token, so ABSENT does not void the claim.
    *
    * @generated from field: bool token_unread = 85;
    */
@@ -2446,7 +2446,7 @@ export type SetTaskRequest = Message<"intentledger.v1.SetTaskRequest"> & {
   currencies: { [key: string]: string };
 
   /**
-   * Absent: the task keeps the one that it has. From cluster level 5 on.
+   * Absent: the task keeps the one that it has.
    *
    * @generated from field: intentledger.v1.Deadline deadline = 50;
    */
@@ -3699,7 +3699,7 @@ export enum StartUnread {
   UNSPECIFIED = 0,
 
   /**
-   * If the provider's settings have needs_token. From cluster level 2 on.
+   * If the provider's settings have needs_token.
    *
    * @generated from enum value: START_UNREAD_IF_NEEDED = 1;
    */
@@ -4281,7 +4281,7 @@ export const Ledger: GenService<{
     output: typeof ReportResponseSchema;
   },
   /**
-   * Turns and approvals, from cluster level 5 on. docs/turns.md has the rules.
+   * Turns and approvals. docs/turns.md has the rules.
    *
    * @generated from rpc intentledger.v1.Ledger.OpenTurn
    */

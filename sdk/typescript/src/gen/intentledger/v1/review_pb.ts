@@ -798,7 +798,7 @@ export type CloseTaskRequest = Message<"intentledger.v1.CloseTaskRequest"> & {
   retentionMs: bigint;
 
   /**
-   * If the task was closed with a longer retention or none, this one takes its place. Needs an operator, and level 2.
+   * If the task was closed with a longer retention or none, this one takes its place. Needs an operator.
    *
    * @generated from field: bool shorten_retention = 5;
    */
@@ -1094,7 +1094,7 @@ export type ImportRequest = Message<"intentledger.v1.ImportRequest"> & {
   decimals: Uint8Array;
 
   /**
-   * A follow-up needs level 6. It has of, and key and step_key as in a Report, with which it counts once. It keeps its token, needs
+   * A follow-up has of, and key and step_key as in a Report, with which it counts once. It keeps its token, needs
    * and accounts, and an ADD its intent. A RELEASE has the amount 0, or all that is held.
    * An observer's terms are as in a ClaimRequest.
    *
@@ -1122,7 +1122,7 @@ export type ImportRequest = Message<"intentledger.v1.ImportRequest"> & {
   madeAtMs: bigint;
 
   /**
-   * The rest go with claimed_amount, from level 6 on. With amount_unknown, sent_amount and no receipt such a call has ended unclearly, and is IN_DOUBT.
+   * The rest go with claimed_amount. With amount_unknown, sent_amount and no receipt such a call has ended unclearly, and is IN_DOUBT.
    *
    * That of a call which ended unclearly.
    *
@@ -1630,7 +1630,7 @@ export const Review: GenService<{
     output: typeof ListTasksResponseSchema;
   },
   /**
-   * A page of the namespace's entries, effects and loose ends. These two need cluster level 5.
+   * A page of the namespace's entries, effects and loose ends.
    *
    * @generated from rpc intentledger.v1.Review.ReadFeed
    */
@@ -1660,7 +1660,7 @@ export const Review: GenService<{
     output: typeof ListCallsResponseSchema;
   },
   /**
-   * These three need level 5 too. A search reads every task, unless an operator has turned the index on.
+   * A search reads every task, unless an operator has turned the index on.
    *
    * @generated from rpc intentledger.v1.Review.SearchClaims
    */
@@ -1752,7 +1752,7 @@ export const Review: GenService<{
     output: typeof SetRetentionResponseSchema;
   },
   /**
-   * Limits and slots that many tasks share, from cluster level 5 on. SetAccount needs an operator.
+   * Limits and slots that many tasks share. SetAccount needs an operator.
    *
    * @generated from rpc intentledger.v1.Review.SetAccount
    */

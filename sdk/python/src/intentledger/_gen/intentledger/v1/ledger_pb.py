@@ -352,7 +352,7 @@ class Claim(Message[_ClaimFields]):
             ```
         version:
             Names the claim's present state and loose ends, for Finding.version. Only in GetTask,
-            GetStanding, FindClaim and ListWaiting, and 0 below cluster level 2.
+            GetStanding, FindClaim and ListWaiting.
 
             ```proto
             uint64 version = 35;
@@ -715,7 +715,7 @@ class BeginRequest(Message[_BeginRequestFields]):
             ```
         requires:
             As in a Finish, which must meet both lists. If the attempt is released while these are unmet, what the
-            step has done is listed. It is ignored below cluster level 5.
+            step has done is listed.
 
             ```proto
             repeated intentledger.v1.Intent requires = 50;
@@ -820,7 +820,7 @@ class BeginResponse(Message[_BeginResponseFields]):
             repeated intentledger.v1.Claim inherited = 5;
             ```
         view:
-            What the attempt has seen of the task. It is opaque text, and empty below cluster level 2. Send it as
+            What the attempt has seen of the task. It is opaque text. Send it as
             `seen`, and save it with a run or an approval that a later attempt may carry on.
 
             ```proto
@@ -851,13 +851,13 @@ class BeginResponse(Message[_BeginResponseFields]):
             repeated intentledger.v1.PausedTurn paused = 70;
             ```
         claim:
-            The grant of the request's claim. If it is absent, as always below cluster level 5, send that claim by itself.
+            The grant of the request's claim. If it is absent, send that claim by itself.
 
             ```proto
             optional intentledger.v1.ClaimResponse claim = 100;
             ```
         level:
-            The cluster's. It is 0 from a leader of 0.6.0, which ignores all fields of level 5.
+            The cluster's.
 
             ```proto
             uint32 level = 101;
@@ -1125,7 +1125,7 @@ class FinishRequest(Message[_FinishRequestFields]):
             bool allow_undone = 70;
             ```
         decisions:
-            Journaled first, as with revise, even if the Finish is then refused. From cluster level 5 on.
+            Journaled first, as with revise, even if the Finish is then refused.
 
             ```proto
             repeated intentledger.v1.Decision decisions = 100;
@@ -1485,7 +1485,7 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             ```
         accounts:
             Limits that many tasks share. The amount must fit each, or the claim is OVER_BUDGET. A follow-up or an
-            amendment also has those of its sale. From cluster level 5 on.
+            amendment also has those of its sale.
 
             ```proto
             repeated string accounts = 110;
@@ -1759,7 +1759,7 @@ class TurnCall(Message[_TurnCallFields]):
             bool edited = 74;
             ```
         wording:
-            In a pause, from cluster level 6 on: a digest of the tool's name and arguments. The call's claims are then held to
+            In a pause: a digest of the tool's name and arguments. The call's claims are then held to
             the amounts in this pause. One that is refused for want of any is known to the next question with this wording.
 
             ```proto
@@ -2055,7 +2055,7 @@ class PauseTurnRequest(Message[_PauseTurnRequestFields]):
             string key = 2;
             ```
         calls:
-            Those that wait for the answer. From cluster level 6 on, a claim that no tool call makes has no id.
+            Those that wait for the answer. A claim that no tool call makes has no id.
 
             ```proto
             repeated intentledger.v1.TurnCall calls = 3;
@@ -2566,7 +2566,7 @@ class MarkRequest(Message[_MarkRequestFields]):
             optional int64 amount = 4;
             ```
         seq:
-            With an amount: higher than that of the claim's last Mark with one. From cluster level 3 on a lower one
+            With an amount: higher than that of the claim's last Mark with one. A lower one
             is CONFLICT, so a late copy cannot put an old amount back.
 
             ```proto
@@ -2770,7 +2770,7 @@ class FailRequest(Message[_FailRequestFields]):
             bool declined = 3;
             ```
         token_unread:
-            The call may have gone out without its token, so ABSENT does not void the claim. It is ignored below cluster level 5.
+            The call may have gone out without its token, so ABSENT does not void the claim.
 
             ```proto
             bool token_unread = 85;
@@ -3195,7 +3195,7 @@ class SetTaskRequest(Message[_SetTaskRequestFields]):
             map<string, string> currencies = 40;
             ```
         deadline:
-            Absent: the task keeps the one that it has. From cluster level 5 on.
+            Absent: the task keeps the one that it has.
 
             ```proto
             optional intentledger.v1.Deadline deadline = 50;
@@ -4769,7 +4769,7 @@ class StartUnread(Enum):
             START_UNREAD_UNSPECIFIED = 0
             ```
         IF_NEEDED:
-            If the provider's settings have needs_token. From cluster level 2 on.
+            If the provider's settings have needs_token.
 
             ```proto
             START_UNREAD_IF_NEEDED = 1

@@ -1045,7 +1045,7 @@ class CloseTaskRequest(Message[_CloseTaskRequestFields]):
             uint64 retention_ms = 4;
             ```
         shorten_retention:
-            If the task was closed with a longer retention or none, this one takes its place. Needs an operator, and level 2.
+            If the task was closed with a longer retention or none, this one takes its place. Needs an operator.
 
             ```proto
             bool shorten_retention = 5;
@@ -1376,7 +1376,7 @@ class ImportRequest(Message[_ImportRequestFields]):
             bytes decimals = 22;
             ```
         terms:
-            A follow-up needs level 6. It has of, and key and step_key as in a Report, with which it counts once. It keeps its token, needs
+            A follow-up has of, and key and step_key as in a Report, with which it counts once. It keeps its token, needs
             and accounts, and an ADD its intent. A RELEASE has the amount 0, or all that is held.
             An observer's terms are as in a ClaimRequest.
 
@@ -1400,7 +1400,7 @@ class ImportRequest(Message[_ImportRequestFields]):
             int64 made_at_ms = 112;
             ```
         sent_amount:
-            The rest go with claimed_amount, from level 6 on. With amount_unknown, sent_amount and no receipt such a call has ended unclearly, and is IN_DOUBT.
+            The rest go with claimed_amount. With amount_unknown, sent_amount and no receipt such a call has ended unclearly, and is IN_DOUBT.
 
             That of a call which ended unclearly.
 
