@@ -11,6 +11,13 @@ groups:
           summary: An effect stands that should not, and its provider will not undo it.
           action: Get it undone some other way, then settle it as CANCELLED in the console.
 
+      - alert: IntentledgerRuleFault
+        expr: sum(increase(intentledger_rule_faults_total[1h])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A request was refused over a bug in the ledger's own rules.
+          action: The node's log names the task. Look at that task in the console, and report the log's entry as a bug.
+
       - alert: IntentledgerEffectCameLate
         expr: sum(increase(intentledger_late_effects_total[1h])) > 0
         labels: { severity: ticket }

@@ -91,17 +91,17 @@ func (t *tour) auditBooks(standing *v1.GetStandingResponse, state *v1.GetTaskRes
 		c, d := listed[s], s.current()
 		fees += s.fee
 		forPerson := c != nil && slices.ContainsFunc(state.Open, c.EqualVT) && (c.Disputed || c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE)
+		// A part of a charge that has failed still stands for its sale, and is out of the total.
+		lastFailed := d.vendor == t.bank && t.lastCommitted(s).failed
 		switch {
 		case s.stands() != (c != nil):
 			t.fail(checkStanding, "%s of %s stands at %v: %v; the ledger has %v", d.token, t.task, d.vendor, s.stands(), c)
 		case c == nil:
 		case forPerson && s.partlyFailed():
 			t.count("tour: a failed amendment listed")
-		case d.vendor == t.bank && t.lastCommitted(s).failed: // The part that failed still stands for its sale, and is out of the total.
-			if c.Token != t.lastCommitted(s).token || c.Amount != d.price {
-				t.fail(checkStanding, "%v has %s at %d, since a later part has failed; the ledger has %v", d.vendor, d.token, d.price, c)
-			}
-		case c.Token != d.token || c.Amount != d.price || !slices.Equal(c.Receipt, d.receipt()) || c.Pending != d.pending:
+		case lastFailed && (c.Token != t.lastCommitted(s).token || c.Amount != d.price):
+			t.fail(checkStanding, "%v has %s at %d, since a later part has failed; the ledger has %v", d.vendor, d.token, d.price, c)
+		case !lastFailed && (c.Token != d.token || c.Amount != d.price || !slices.Equal(c.Receipt, d.receipt()) || c.Pending != d.pending):
 			t.fail(checkStanding, "%v has %s at %d, pending: %v; the ledger has %v, pending: %v", d.vendor, d.token, d.price, d.pending, c, c.Pending)
 		case t.closure.GetCancel() && !s.firm && !t.needsStand(d):
 			t.fail(checkClosing, "%s was closed with cancellation, and %v still stands", t.task, c)

@@ -46,7 +46,7 @@ func (s *step) records() bool { return s.live() && s.leaseMs == 0 }
 func (x *call) checkGrant(f *fact, s *step) *core.Violation {
 	g := core.Grant{
 		Step: s.core(), Attempt: core.ID(f.attempt), Gate: x.gateOf(s), Recorded: s.records(),
-		Claim: core.Claim{Slot: f.terms.slot.core(), Base: core.ID(f.other)},
+		Claim: core.Claim{Slot: f.terms.core(), Base: core.ID(f.other)},
 	}
 	if !g.Recorded {
 		g.Holders = x.holdersForCheck(&f.terms.slot, 0, f.terms.slot != x.env.recalled.notArchived)

@@ -107,7 +107,7 @@ func TestAReportAtWhichTheRulesCrashIsRecordedAndListed(t *testing.T) {
 	}
 	s.heard.take()
 	latest := s.events(1000, false)
-	text := latest[len(latest)-1].Text + string(latest[len(latest)-1].Payload)
+	text := latest[len(latest)-1].Text
 	if listed := s.play("listed"); listed != "listed: [H COMMITTED contradicted]" || !strings.Contains(text, "REPORT_ENDED") || !strings.Contains(text, "evt_7") {
 		t.Errorf("%s, and the last event is %q", listed, text)
 	}

@@ -127,14 +127,16 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 		if stands {
 			return "Its tool returned without reading its token, so the call may not have been made. Or a report from " + p +
 					" gave another amount or id than was on record, or told of a lost dispute. Or it cost more than a person approved, or took an amount although it has needs and no purpose. " +
-					"Or it was imported with the token of another task's claim.",
+					"Or it was imported with the token of another task's claim. " + orByAFault,
 				"Look it up at " + p + ". If it stands, correct its amount if need be, put right what needs it, and settle it as KEPT. " +
 					"Otherwise settle it as CANCELLED."
 		}
-		return "It was reported as ended, and also as confirmed, or its cancellation as failed. Or it ended unclearly in observe-only mode, and a later call took its place.",
+		return "It was reported as ended, and also as confirmed, or its cancellation as failed. Or it ended unclearly in observe-only mode, and a later call took its place. " + orByAFault,
 			"Look it up at " + p + ". Settle it as CANCELLED if it does not stand, or is one effect with that later call. Otherwise settle it as EXISTS, and it is cancelled."
 	}
 	return "The effect was amended, and " + p + " has reported that a part of it has ended. Or an observe-only worker has followed it up in a way that could not be recorded. " +
 			"Or, after a restore, the import of a later call for its slot was refused: import that again, and say what it replaces.",
 		"Look it up at " + p + ". Settle it as CANCELLED if nothing is left, and otherwise correct its amount and settle it as KEPT."
 }
+
+const orByAFault = "Or the ledger could not carry out a request for this task, by a fault of its own: the task's history then says so."
