@@ -41,7 +41,7 @@ var nextRelease = []overlay.Edit{
 		New: "if r.Resolution == 99 {\nx.record(&fact{kind: 31, attempt: s.began, claim: c.at}, s, nil)\n}\nif seen := s.seqToResolve(named,",
 	},
 	{
-		File: "internal/server/wire/level.go", Old: "\tswitch {\n",
-		New: fmt.Sprintf("switch {\ncase x.GetOp().GetResolve().GetResolution() == 99:\nreturn %d\n", nextLevel),
+		File: "internal/server/wire/level.go", Old: "\treturn release.FirstLevel\n",
+		New: fmt.Sprintf("if x.GetOp().GetResolve().GetResolution() == 99 {\nreturn %d\n}\nreturn release.FirstLevel\n", nextLevel),
 	},
 }
