@@ -1,6 +1,6 @@
-# Second readings of changed checks in 0.8.0
+# Second readings of changed checks
 
-The reader was a model that wrote none of these changes. A *plant* is a bug that was put in for one run. Those marked * are kept in `test/planted`.
+The sections before "Changes in 0.9.0" are about 0.8.0. The reader was a model that wrote none of these changes. A *plant* is a bug that was put in for one run. Those marked * are kept in `test/planted`.
 
 ## Looser, and tightened
 
@@ -135,3 +135,56 @@ Each reader was a model that did not write the change.
 | `approval_test.go` and `approvals.test.ts`, up to f2ce3521 | They accept a charge of 220 for a refused refund of 80 again, since part of A705's fix was undone. That is listed as open. Go's lost its case of a refund of 400. |
 | The TypeScript standby tests (CI13) | Only the choice of ports changed. |
 | `TestRenewalsAreBatchedAndNeedNoGoroutines` (CI14) | As strict. A collection ends no live goroutine, and the limits are the same. |
+
+## Changes in 0.9.0
+
+A model that wrote none of them read each change since cec7f548. None changes a limit, a wait, a fault or a seed.
+Several change their workload, since level 7 refuses a charge with no purpose, and one that is changed by `amends`. So no fault test amends a charge any more. Bookings are still amended.
+
+### Looser
+
+| Check | What it let through | Now |
+| --- | --- | --- |
+| `test/planted`, `test/plantedtrips` | The new core refused a planted bug's facts first. "No gate" was caught by the core's own alarm, so the simulator's judge of promise 5 was no longer shown able to fail. | Bugs are planted with the core off (`overlay.WithoutCore`). The four plants in the gate, epochs, finishing and slots fail promises 5, 3, 3 and 2. |
+| `sim/tour_audit.go` | A charge whose last part had failed skipped the demand that a close with a cancel leaves nothing standing. | Its author has put that demand back. |
+
+### As strict
+
+| Check | Verdict |
+| --- | --- |
+| `wayfarer` and its audit | The plain fleet sends what it did. Whole trips correct a charge by `add`, and price it from its needs. The audit gains a demand, for loops. A step of one call may be DIFFERS only if a plain Begin then says that it has finished. No old workload file changed. |
+| The simulator's agents | They throw the same dice, and state loops and rollbacks by their serial numbers. Its audit now accepts PART_FAILED, REFUND_UNCLEAR and CANCEL_UNPROVEN for charges, which only the new refunds and additions reach. Each needs a cause in the vendors' books. That of REFUND_UNCLEAR is wide: any other sale of the tour with a refund. |
+| The simulator's other new cases | A cancel of a charge now reaches its additions, as it did its refunds. A payment that came first in its step may be UNFOUNDED. A Begin with a claim may be DIFFERS once somebody has sent its step's Finish, but the judge does not compare the two calls. |
+| `test/promises` | The same draws. Stricter, since the model no longer allows level 5's two looser rules. |
+| `test/model` | Level 6 has the same traffic, and is as exact. Level 7 is new, and covers less: it keeps back a claim like one that was refused, and its charges are stated as bookings. [Stated as charges, 35 trips disagreed](model.md#level-7). |
+| `test/cluster`, `test/backup`, `test/erasure` | Calls and imports gain a request and a currency. Two sums over erased tasks ask for a partial total (`leftSince`), and demand the same figures. |
+| `test/cluster/damage_test.go` (LD3) | The same harm, limits and judges, and one more demand. Its timing differs: tasks that are added one at a time now reach every replica first, so no replica lags then. The failure was not reproduced, so a fault of the nodes is not ruled out. |
+| The exhaustive check, which is new | Its judges were widened four times, each after it had complained. With a rival, a priced call may now move to any later place, whether or not the rival changed its needs. That is wider than its reason. The books must still be those of some run with no failure. |
+| `test/upgrade`, `.ci/released` | The last release is now 0.8.0. Its load has a patch that states purposes, as the upgrade steps demand. A loaded roll from 0.7.0 is no longer owed or tested. |
+| `.ci/released-skips` | Where none were, 92 of the last release's scenarios are skipped at level 7, each under its upgrade step. All but one still run at level 6, in a new pass. So 0.8.0's SDKs are not tested at level 7 on those scenarios with the steps applied. |
+| `test/fixture` | It ignores one field that no recorded release has. |
+| `test/mcp/load_changes_test.go` | The same kills and limits. It demands two totals for one, and redelivers one more call. A cancel may be asked to confirm, for one stated reason. |
+| The Go client's fault tests | The same totals. A second refund would now show, where a second amendment to the same total did not. `aLateGrantIsDeclined` demands more. |
+| Python's and TypeScript's crash tests | The same stop points, signals and judges. A charge's changes are keyed additions. |
+| `test_unsent.py` | Stricter: no error frees a call that may have gone without its token, where six did. |
+| `retries_test.go`, `reruns.py` | Stricter: neither excuses a call that is made again after a cancel. There are eight more seeds. |
+| `books_workers_test.go`, `sales_agency_test.go`, `scale_changes_test.go` | The same limits. They price their charges and state their rollbacks, as the ledger now demands. The first fails its own limit with fixed amounts, so it no longer covers those. |
+| `test/checks/sdks` | The contested tasks state purpose and currency. The judge is unchanged. |
+| `.ci/run` | The known issues and the timed cases moved to `.ci/sweeps`. They decided nothing before, and a missed time now fails that sweep. |
+
+### The cases and the trips
+
+The programs in `test/cases` and `test/trips` were written against 0.8.0 and earlier. They were compared with their originals token by token, after parsing.
+
+The 133 Python cases then ran once at 96ecd543, with every `Invalid` logged, to find any that held only because it was refused.
+
+| Cases | Verdict |
+| --- | --- |
+| Most | They differ only by the upgrade steps. None holds by a new refusal of a purpose, a request or a name. The file name in two forms holds by the refusal that is its fix. |
+| `close_behind_effect_without_cancel`, `loss_runs_down_a_chain` | Each lacked a purpose on its payment, and failed. Both hold with one. |
+| `one_disk_stalls`, `temporal_result_loses_aliased_fields` | Each missed a limit of time, with 32 cases at once on three cores. They were not run again. |
+| Those that amended a charge | They now use a keyed refund, addition or capture, with the same sums. So they no longer try a retry that works out its new total from what stands. `rest_of_hold_lapses_after_part_capture` lost its comparison with separate intents, and demands that nothing is listed. |
+| `second_shop_gets_first_shops_receipt`, `store_credit_is_shared_by_orders` | They state an `input` and an account. Neither is an upgrade step, and both failed on 0.8.0 without it. |
+| `test/trips` | The same plans and laws. Refunds have keys. Its check says "exists" of a live sale, so only webhooks now confirm its pending effects. It was read, and not run. |
+| `polyglot/` | Only the upgrade steps. They were read, and not run. |
+| Left out | Two cases of the MCP proxy with effects that are not sales. Mastra's is copied, and not run. |
