@@ -19,6 +19,9 @@ func (x *call) refuseOtherCall(r *v1.BeginRequest) *v1.Result {
 	}
 	effects := x.effectsOfOneCall(x.findStep(r.Step))
 	answersIt := func(effect *claim) bool {
+		if asked.Terms.GetPurpose() == purposeCharge && x.onlyHeld(effect) {
+			return false
+		}
 		return slices.ContainsFunc(x.partsOf(effect), func(part *claim) bool { return x.answersCall(part, asked, r.Step) })
 	}
 	if len(effects) == 0 || slices.ContainsFunc(effects, answersIt) {
@@ -61,7 +64,7 @@ func (t rulebook) answersCall(part *claim, r *v1.ClaimRequest, step string) bool
 	}
 	payload = payload || t.mayHoldGuesses() || part.origin == importedWithoutRequest
 	if followsUp(r) {
-		isOfSale := r.Terms.Of != "" || part.overlaps(new(slotOf(r.Intent)))
+		isOfSale := !t.isForAnotherSale(part, r)
 		if unpriced { // Its request stands for its amount. A follow-up that is handed another step's may word that otherwise.
 			return isOfSale && part.hasKey(r.Terms) && (payload || part.stepName != step)
 		}
