@@ -52,3 +52,29 @@ The first two runs caught every forgery that fitted a task. The two for LOST roo
 
 The third had 720 s of faults. A step's fifth choice replaced a room, the provider declined it, and the step finished. The room was LOST, as the manual says, but the checker allowed that only after an UNDONE or a close.
 The missed forgeries gave a false UNDONE to a step that also had a true one, and one true one satisfied the checker. Now each must have its cause. With these two changes the same record passes.
+
+## 0.9.0
+
+A model that wrote none of the product ran the rig once, at 96ecd543. The judge was unchanged, and the contested tasks now state purpose and currency.
+
+    test/checks/sdks/run --seed 1 --keep DIR
+
+It had 2,481 tasks, 14,726 grants, 28 node faults and 193 worker faults. There was no complaint, and every forgery that fitted a task was caught. The three for LOST rooms fitted none.
+Later fixes to the retry rules and the SDKs (TA1 to TA6, TB1 and on) came after this run.
+
+| What the README and docs/promises.md promise | Evidence in the record |
+| --- | --- |
+| 1. Acknowledged writes survive. | 15,342 commits and adoptions, read back after a last power cut |
+| 2. One effect in a slot | No duplicate in the providers' books. 41 calls broke their provider's bound, and were cancelled. |
+| 3. A superseded epoch never commits. | 63 commits and 103 finishes by zombies, of which none counted |
+| 4. Reads are linearizable. | 25,713 reads |
+| 5. Nothing is guessed. | 2,160 requests with no majority, and 1,592 retries that needed a provider's answer |
+| A trip ends right, or is listed. | 416 sales have exact money. 89 whose steps raced are listed. Each listing of a contested task has its cause. |
+| No step is done over a cancelled effect. | 147 answers of UNDONE, each with its cause |
+| Changes leave one booking, a keyed refund is made once, and the entries add up. | The same 505 sales |
+| A close lists what it leaves. | 278 closed tasks |
+
+The record does not judge loops, rollbacks, approvals, pending effects, reports, wrong clocks, changes of a late-call bound, or an effect with 10,000 dependents.
+
+The fleet also ran once through a rack's loss, at b434714c, with `bench/fleet.sh BIN` on 12 cores of a busy host. Its audit was clean, and no healthy attempt was fenced.
+It made 5,468 effects a second, and 99% of the orphaned claims were resolved in 9.0 s. New work's p99 was 54 ms in the 30 s before the loss, and 51 ms in those after it.

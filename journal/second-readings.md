@@ -145,7 +145,7 @@ Several change their workload, since level 7 refuses a charge with no purpose, a
 
 | Check | What it let through | Now |
 | --- | --- | --- |
-| `test/planted`, `test/plantedtrips` | The new core refused a planted bug's facts first. "No gate" was caught by the core's own alarm, so the simulator's judge of promise 5 was no longer shown able to fail. | Bugs are planted with the core off (`overlay.WithoutCore`). The four plants in the gate, epochs, finishing and slots fail promises 5, 3, 3 and 2. |
+| `test/planted`, `test/plantedtrips` | The new core refused a planted bug's facts first. "No gate" was caught by the core's own alarm, so the simulator's judge of promise 5 was no longer shown able to fail. | Bugs are planted with the core off (`overlay.WithoutCore`). The four plants in the gate, epochs, finishing and slots fail promises 5, 3, 3 and 2. Two more of the simulator's and two of `plantedtrips` were tried, and caught. |
 | `sim/tour_audit.go` | A charge whose last part had failed skipped the demand that a close with a cancel leaves nothing standing. | Its author has put that demand back. |
 
 ### As strict
