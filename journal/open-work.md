@@ -1,76 +1,53 @@
 # What is left to do
 
-The README lists the open bugs. This is the work that is known to be unfinished or unchecked. All testers and checkers were models.
+[The known issues](../docs/known-issues.md) lists the open bugs. This is the work that is known to be unfinished or unchecked. All testers and checkers were models.
 
 ## First
 
-1. Wrong money or bookings that nothing lists, with a fix left to try: A714, A718 and A719 (name a LangGraph checkpoint by its step), R716 and R718 (a retry's priced calls after a decline), R708, R710, R714, A705, A717 and the rest of VE6.
-2. What 0.7.0 gets right and this release does not, or that its own fixes brought: R718, R719, U711, A702, A709, and in Python A703 and A717. Where the fix that caused one is known, it stays because its own bug was worse.
-3. The saturated fleet (QC7), whose first rig is lost, and 100,000 mixed simulator seeds. Those need about 13 hours of one core.
-4. A general guard for `reconcile`. A line that it cannot place leaves no trace in its task, so only the exit code keeps an operator from releasing a retry that repeats the call.
+1. **TB9, a wrong result that nothing lists.** A batch's declined item is judged anew in a retry, if its step later filled that slot. The cure needs an answer for each member in `ClaimAll`, and in the three SDKs.
+2. **TC1, a backlog that never drains.** After [a provider's outage](provider-outage.md) the retries of shed steps keep the nodes saturated. No audit of those runs has ended, so it is not shown that they lose nothing.
+3. [The exhaustive check](exhaustive-check.md) has no accounts, groups, `replaces` or `of`. TB2, TB6 and TB9 were all there. Add those calls before fixing more of the retry rules.
+4. MO7: a stored task whose name is not in NFC can gain a twin.
+5. A step that failed at level 6 has no record of its refusals, so its retry at level 7 may be granted them, as on 0.8.0. So may a refusal after 1,100 booked calls.
+6. A general guard for `reconcile`. A line that it cannot place leaves no trace in its task, so only the exit code keeps an operator from releasing a retry that repeats the call.
 
-The rules for a retry after a decline are the least settled. Each of their last three rounds of fixes bred new bugs, one of which crashed nodes. Run `test/finds/core/lib/reruns.py` on any change to them.
+## Checks of 0.9.0
 
-## Checks of the release
+CHECKS
 
-| Check | Commit | Result |
-| --- | --- | --- |
-| The scripts of the known bugs in restores, standbys, books, money, connectors and stalls, with their variants | 0cfdaef1 to 5efdc3e0 | All right |
-| The roll from 0.7.0 | 5efdc3e0 | Three of three scenarios held. |
-| 5,000 generated trips | 5efdc3e0 | As written, one passed its 150 s, behind a claim that PY4 leaves to a person. With refunds that state their key, and another seed, all held. |
-| The outside cases | 5efdc3e0 | 143 of 146. The other three are [below](#outside-checks-that-do-not-hold-as-written). |
-| 100,000 fresh seeds each of sales and shares | 93ed1b76 | Clean |
-| 100,000 fresh seeds of retries | 93ed1b76 | Seven failed (R719). Another 100,000 found R730. |
-| Fresh mixed simulator seeds | c261285d | 4,500 of 4,500 clean |
+## Least tested in 0.9.0
 
-Many rules changed after 5efdc3e0. [The record of the three SDKs](sdk-record.md#runs) is later.
-
-## Least tested in 0.8.0
-
-- **Testers only read these fixes, or only ran their own scripts again:** R601, R602, R608, R609, U604, U609, VC2, VC6, CI1, CI2, CI5, C702, O702, O704, O712, O716, O718 and K705.
-  The last mends of the finds from 701 on had about ten minutes of a tester each, without node faults.
-- Of about 100 finds from 701 on, about a third came from other fixes among them. So expect more.
-- [The second readings](second-readings.md) say which changed tests have had one.
-- The tests of O710, O712, O714, O716, O790, U704 and U712 were not seen to fail without their fixes. Their scripts were.
-- The testers' generators for the R and A finds from 701 on were not kept. Each find has its own script.
-- On a fresh checkout, the expected failures of A702, A703, A705 and A717 could not judge: `npm ci` failed, probably because they ran it at once. Run one first.
-- Two failures on overloaded cores are not traced: a refused connection in TypeScript's conformance run, and an unlisted loss in `test/promises` with seed 5. Nor is a run of five nodes with TLS and cuts that never recovered.
-  The lost lease in Python's `test_reads_that_race_the_mark` was probably a long garbage collection. It recurred once, with three test workers on two cores.
-- With the race detector, the search of `test/promises` once passed its 20 s in 36 runs on four cores. That record is clean without the detector.
-- Many tests of the first fixes of stalls, requests, keys and time were not seen to fail without them. Nor were most tests of C501 to C521, the newer cases of `second_choices.txt`,
-  or the tests of VB14, VB18, C313, N106, H10, C619, O603 and O604. Their scripts were. The ledger's newer scenarios were seen to fail file by file.
-- [The model](model.md) knows neither stated purposes nor the call book. Seven of 10,000 fresh seeds disagreed at level 6, and are not traced.
-- The record check of `test/finds/core` leaves out C9, C13, C73, C148, C151, C152 and most of C74. It judges many others only in their main case.
+- The fixes of the testers' finds, TA1 to TA6 and TB1 to TB8, were not tried by a second tester.
+- The testers only read the code of `needs_token`, pending checks, the default deadline, the cancel key and `cancel_effect`. They did not try the OpenAI, Pydantic or Vercel adapters, or a real Temporal server.
+- These tests were not seen to fail first: those of the refusals of unstated money, MO1, MO2, MO3, K713, AD3, AD6, A709 and A717, and most tests of the new options, which 0.8.0 lacks.
+- Most scripts in `test/finds` were written for 0.8.0, and were not upgraded. Expect a refusal for want of a `request`, a purpose or a currency.
+- The Python extras allow temporalio 1.38 and pydantic-ai 2.85, on which the adapters' own tests were not run again.
+- [The model](model.md) knows neither stated payments nor the call book.
 - Steps that began on 0.7.0 have no call book, and 15 of 250 such trips booked again on a retry.
-- Scripts for 0.7.0 that run `key create --role agent` need `--allow all`. The copies in `test/finds` have it.
+- Two failures on overloaded cores are not traced: a refused connection in TypeScript's conformance run, and an unlisted loss in `test/promises` with seed 5. Nor is a run of five nodes with TLS and cuts that never recovered.
+- The console's `people.test.js` failed once on overloaded cores, with a closed TLS socket. That is not traced.
+- The saturated fleet (QC7), whose first rig is lost, and 100,000 mixed simulator seeds, which need about 13 hours of one core.
 
 ## Leads
 
-Each README in `test/finds` ends with its tester's. These may lose money or a booking:
+These may lose money or a booking:
 
-- The model's seed 14896: a replacement of a disputed room begins its cancellation, and is CONFLICT when it is judged again.
-- When an attempt's end voids an unread replacement, the budget seems to drop the dearer share, as after a decline. The model passes only if it does the same.
-- After a partly refunded charge is cancelled, a tip in its slot makes the next charge forget the refund.
-- A late refund counts twice if its charge was replaced before its token was found. One that then fails is not listed.
-- Whether a call with no token may have left is judged by its error's type, status and wording (K602).
-- `reconcile` records no pending release. A pending sale that has had a refund still gives its cancellation a fee.
-- A Python batch that prices and sends one item at a time spent 1,100 of a budget of 500.
-- A charge that states no purpose is handed a hold by `keep`, and finishes unpaid.
-- A companion's room still mends a nameless MCP failure, for a charge of all rooms.
-- A step that raises because one of several follow-ups was declined is told so in every retry, and is listed (R712).
-- `reruns.py` showed refused retries in about 5 of 900 steps: seeds 1381, 1396 and 1631 with `--once`, and 12104 and 12403 without.
-- `feeOf`, `correctionSince` and `leaveUnreturned` walk a history with no limit, and a group of claims has no limit on its total cost.
+- The model's seed 14896: a replacement of a disputed room begins its cancellation, and is CONFLICT when it is judged again. One scenario did not show it.
+- When an attempt's end voids an unread replacement, the budget seems to drop the dearer share. One scenario did not show it.
+- Two plain Python functions with one name, slot and arguments pass for each other if the retry runs in another process ([stated requests](stated-requests.md)).
 
-## Outside checks that do not hold as written
+These are safe:
 
-| Check | Why | With the changelog's upgrade step |
-| --- | --- | --- |
-| Generated trips | A tool that dies before its read waits for a person (PY4), which can pass a trip's time limit. | 5,000 of 5,000 held, with refunds that state their key. |
-| A roll from 0.6.0, with a restore | An old backup needs `--unsigned`, restored keys are suspended, and a page of a long list has no `totals`. | All three scenarios held. |
-| Python and TypeScript workers under node faults | Its steps catch failures, and then cannot finish (KU9). | See below. |
-| A hold captured by plain amendments; two shops with one task name; a credit shared by orders | The ledger cannot know. | Copies that state the purpose, the `input` or the account hold. |
+- An unstated rollback that undoes everything is told of its old decline in every retry. It is not listed, since nothing stands.
+- A stated rollback that stops halfway leaves a later item DRIFT, unless that has `in_loop`.
+- A step that goes on after a declined charge, and books something else, has its retry's refund DRIFT.
+- Cancelling a booking by its first token, after the step's own `add`, is CONFLICT.
+- The refusal of a fixed amount (MO1) comes only once a task has had a refund, and so may not show in a program's first run.
+- `feeOf`, `correctionSince` and `leaveUnreturned` walk a history with no limit, and a group of claims has no limit on its total cost. One such walk took 76 ms in a task of 40,000 steps.
 
-[Their last run](released-checks.md) held, except for the workers' check. That failed on one task of 2,012: a failed replacement, which is listed as LOST, and which its checker never allows.
+## To delete with level 6
+
+The guesses of `guess.go` stay, since level 6 must answer as 0.8.0 does and imports may amend a charge. `equalRefund`, `saysMoreThan`, `wasUnansweredAt`, `outgrewRise`, `risesToPrice` and about 75 scenarios with `level=6` can go once no upgrade from 0.8.0 is owed.
 
 ## Design that is not as planned
 
