@@ -158,7 +158,7 @@ Several change their workload, since level 7 refuses a charge with no purpose, a
 | `test/promises` | The same draws. Stricter, since the model no longer allows level 5's two looser rules. |
 | `test/model` | Level 6 has the same traffic, and is as exact. Level 7 is new, and covers less: it keeps back a claim like one that was refused, and its charges are stated as bookings. [Stated as charges, 35 trips disagreed](model.md#level-7). |
 | `test/cluster`, `test/backup`, `test/erasure` | Calls and imports gain a request and a currency. Two sums over erased tasks ask for a partial total (`leftSince`), and demand the same figures. |
-| `test/cluster/damage_test.go` (LD3) | The same harm, limits and judges, and one more demand. Its timing differs: tasks that are added one at a time now reach every replica first, so no replica lags then. The failure was not reproduced, so a fault of the nodes is not ruled out. |
+| `test/cluster/damage_test.go` (LN3) | The same harm, limits and judges, and one more demand. Its timing differs: tasks that are added one at a time now reach every replica first, so no replica lags then. The failure was not reproduced, so a fault of the nodes is not ruled out. |
 | The exhaustive check, which is new | Its judges were widened four times, each after it had complained. With a rival, a priced call may now move to any later place, whether or not the rival changed its needs. That is wider than its reason. The books must still be those of some run with no failure. |
 | `test/upgrade`, `.ci/released` | The last release is now 0.8.0. Its load has a patch that states purposes, as the upgrade steps demand. A loaded roll from 0.7.0 is no longer owed or tested. |
 | `.ci/released-skips` | Where none were, 92 of the last release's scenarios are skipped at level 7, each under its upgrade step. All but one still run at level 6, in a new pass. So 0.8.0's SDKs are not tested at level 7 on those scenarios with the steps applied. |

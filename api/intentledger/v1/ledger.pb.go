@@ -1693,6 +1693,7 @@ type BeginRequest struct {
 	// With if_differs KEEP or KEEP_OR_SWAP, any call in the same slot will do.
 	Claim *ClaimRequest `protobuf:"bytes,100,opt,name=claim,proto3" json:"claim,omitempty"`
 	// In place of claim, for a call that must wait for its guard. It is compared in that way, and is never granted.
+	// A call that is priced from its needs sets dry.needs_only. Its amount is then not compared, nor its request if it has none.
 	Compare *ClaimRequest `protobuf:"bytes,102,opt,name=compare,proto3" json:"compare,omitempty"`
 	// Journaled for the new attempt, as with revise. The answer's decisions show whether they were.
 	Decisions     []*Decision `protobuf:"bytes,101,rep,name=decisions,proto3" json:"decisions,omitempty"`

@@ -608,6 +608,7 @@ export type BeginRequest = Message<"intentledger.v1.BeginRequest"> & {
 
   /**
    * In place of claim, for a call that must wait for its guard. It is compared in that way, and is never granted.
+   * A call that is priced from its needs sets dry.needs_only. Its amount is then not compared, nor its request if it has none.
    *
    * @generated from field: intentledger.v1.ClaimRequest compare = 102;
    */

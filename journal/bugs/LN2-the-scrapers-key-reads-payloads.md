@@ -1,4 +1,4 @@
-# LD2: the manual's key for Prometheus reads customers' payloads
+# LN2: the manual's key for Prometheus reads customers' payloads
 
 Status: fixed.
 

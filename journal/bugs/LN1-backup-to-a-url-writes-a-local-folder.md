@@ -1,4 +1,4 @@
-# LD1: a backup to a URL writes a local folder
+# LN1: a backup to a URL writes a local folder
 
 Status: fixed.
 

@@ -1,4 +1,4 @@
-# LD3: the test of damage may harm every copy of a task
+# LN3: the test of damage may harm every copy of a task
 
 Status: fixed. The cause is inferred.
 
