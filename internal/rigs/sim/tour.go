@@ -207,6 +207,18 @@ func (t *tour) judgeNeeds(grant *v1.ClaimResponse, before func(at int) bool) {
 	}
 }
 
+// judgeFollowUp demands that an addition or a refund is granted on the sale that it named. If it named a call
+// that the bank never made, it goes to the part on which it is granted.
+func (t *tour) judgeFollowUp(w *wish, c *v1.Claim) {
+	base := t.deal(c.Follows.GetToken())
+	if base == nil || base.slot != w.slot {
+		t.fail(checkAmend, "%v names %s, and is granted on %v, which is no part of that sale", c, w.base, c.Follows)
+	}
+	if t.deal(w.base) == nil {
+		w.base = base.token
+	}
+}
+
 // followsPrice reports whether an amendment brings a charge to the price of its needs, less its earlier refunds.
 func followsPrice(grant *v1.ClaimResponse) bool {
 	var price int64

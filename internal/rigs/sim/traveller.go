@@ -233,6 +233,9 @@ func (g traveller) call(grant *v1.ClaimResponse) bool {
 	}
 	token, w := grant.Claim.Token, g.wishes[string(grant.Claim.Request)]
 	g.called = append(g.called, token)
+	if w.change != 0 {
+		g.tour.judgeFollowUp(w, grant.Claim)
+	}
 	travel := g.between(ms, 20*ms)
 	if !g.healed && g.chance(0.1) {
 		travel = g.between(callTimeout, time.Second)
