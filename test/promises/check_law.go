@@ -74,6 +74,9 @@ func checkRefusals(events []event) error {
 	disturb := func(token string, at time.Duration) { disturbedAt[token] = cmp.Or(disturbedAt[token], at) }
 	for _, e := range events {
 		disturb(askedToChange(e), e.Sent)
+		if e.Reply.Granted && e.Request.Terms.Of != "" { // It may name any part of its sale, and changes the last.
+			disturb(e.Reply.Claim.Follows.Token, e.Sent)
+		}
 		if e.Method == providerEnded {
 			disturb(e.Reply.Claim.Token, e.Sent)
 		}

@@ -17,6 +17,7 @@ type tourRecord struct {
 	unwanted     map[string]bool // Somebody has asked to cancel or replace it.
 	commitLanded map[string]bool
 	onLoss       map[string]bool // By request.
+	addsToCharge map[string]bool // By request.
 	// When a cancel of it was first sent, and when an answer first showed it committed.
 	cancelSent, seenCommitted map[string]time.Duration
 	// bases has the tokens that a claim was granted on, and those of each rebase that was sent.
@@ -29,7 +30,8 @@ func checkTour(events []event) []error {
 	r := &tourRecord{
 		acted: map[string]claim{}, standing: map[string]claim{}, final: map[string]bool{}, unwanted: map[string]bool{},
 		cancelSent: map[string]time.Duration{}, seenCommitted: map[string]time.Duration{},
-		commitLanded: map[string]bool{}, onLoss: map[string]bool{}, bases: map[string][][]string{}, last: map[string]reply{},
+		commitLanded: map[string]bool{}, onLoss: map[string]bool{}, addsToCharge: map[string]bool{},
+		bases: map[string][][]string{}, last: map[string]reply{},
 	}
 	errs := []error{checkReports(events), checkGroups(events), checkDone(events), checkRefusals(events)}
 	for _, e := range events {
@@ -57,6 +59,7 @@ func (r *tourRecord) follow(e event) error {
 		return errors.New("never ended: claims were still open when the time ran out")
 	case "Claim":
 		r.onLoss[string(req.Request)] = req.CancelOnLoss
+		r.addsToCharge[string(req.Request)] = req.Terms.Purpose == addition && req.Intent.Kind == "payment"
 		if req.Follows.How == replace {
 			r.unwanted[req.Follows.Token] = true
 		}
@@ -128,12 +131,12 @@ func (r *tourRecord) chain(token string) []claim {
 	return append([]claim{c}, r.chain(c.Follows.Token)...)
 }
 
-// askedByEarlierPart reports whether a cancel of an earlier part reaches the last. It goes through a charge's captures and
+// askedByEarlierPart reports whether a cancel of an earlier part reaches the last. It goes through a charge's additions and
 // refunds, and through the one amendment that it adopts: one whose Commit never landed, and that nobody had seen committed when the cancel was sent.
 func (r *tourRecord) askedByEarlierPart(chain []claim) bool {
 	for i, base := range chain[1:] {
 		part := chain[i]
-		settles := len(slices.Concat(r.bases[chain[len(chain)-1].Token]...)) > 0 && part.Amount <= base.Amount
+		settles := r.addsToCharge[string(part.Request)] || len(slices.Concat(r.bases[chain[len(chain)-1].Token]...)) > 0 && part.Amount <= base.Amount
 		askedAt, asked := r.cancelSent[base.Token]
 		seenAt, seen := r.seenCommitted[part.Token]
 		if adopted := i == 0 && !r.commitLanded[part.Token] && (!seen || seenAt >= askedAt); !settles && !adopted {

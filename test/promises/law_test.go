@@ -57,3 +57,16 @@ func TestBreachesOfTheLawAreCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdditionChangesThePartThatItFollows(t *testing.T) {
+	for changed, hasCause := range map[string]bool{"second": true, "other": false} {
+		third := claim{Token: "third", Follows: follows{Token: "second", How: amend}}
+		err := checkRefusals([]event{
+			{Method: "Claim", Sent: 1, Answered: 2, Outcome: ok, Request: request{Terms: terms{Purpose: addition, Of: "first"}}, Reply: reply{Granted: true, Claim: third}},
+			{Method: "Finish", Sent: 3, Answered: 4, Outcome: "STALE", Reply: reply{RefusedOver: []string{changed}}},
+		})
+		if (err == nil) != hasCause {
+			t.Errorf("STALE over %s: %v", changed, err)
+		}
+	}
+}

@@ -99,3 +99,24 @@ func TestACancelAdoptsNoAmendmentThatWasSeenCommittedBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestACancelGoesThroughAnAdditionOnlyToACharge(t *testing.T) {
+	for kind, wanted := range map[string]bool{"payment": true, "lodging": false} {
+		sale := claim{Token: "sale", Intent: intent{Kind: kind}, Amount: 30}
+		more := claim{
+			Token: "more", Intent: sale.Intent, Request: []byte("more"), Amount: 60, CommitSeq: 2,
+			Follows: follows{Token: "sale", How: amend}, Amended: []need{{"sale"}},
+		}
+		add := request{Intent: sale.Intent, Request: more.Request, Terms: terms{Purpose: addition, Of: "sale"}}
+		err := errors.Join(checkTour([]event{
+			{Method: providerActed, Reply: reply{Claim: sale}},
+			{Method: "Claim", Sent: 1, Answered: 2, Outcome: ok, Request: add, Reply: reply{Claim: more}},
+			{Method: providerActed, Reply: reply{Claim: more}},
+			{Method: "Resolve", Sent: 4, Answered: 6, Outcome: unknown, Request: request{Token: "sale", Resolution: cancel}},
+			{Method: providerUndid, Sent: 7, Answered: 7, Reply: reply{Claim: more}},
+		})...)
+		if strings.Contains(err.Error(), "cancelled unasked") == wanted {
+			t.Errorf("a cancel of a %s's first token: %v", kind, err)
+		}
+	}
+}

@@ -168,7 +168,7 @@ func (t *traveller) follow(ctx context.Context, base claim, how string) {
 		req.Follows.Seq, req.WaitMs = t.serial, 300
 	case how == amend && base.Intent.Kind == "payment": // A charge comes to its new total by an addition.
 		req.Follows, req.Amount = follows{}, req.Amount-base.Amount
-		req.Terms = terms{Purpose: "PURPOSE_ADD", Key: string(req.Request), Of: base.Token}
+		req.Terms = terms{Purpose: addition, Key: string(req.Request), Of: base.Token}
 	case how == amend:
 		req.Terms = terms{}
 	}

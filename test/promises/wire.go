@@ -123,6 +123,8 @@ type request struct {
 	HeedsSearchOnly bool           `json:"heedsSearchOnly,omitempty"`
 }
 
+const addition = "PURPOSE_ADD"
+
 type terms struct {
 	Purpose  string `json:"purpose,omitempty"`
 	Currency string `json:"currency,omitempty"`
