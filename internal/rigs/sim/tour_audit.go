@@ -146,11 +146,32 @@ func (t *tour) auditNeeds(c *v1.Claim, open []*v1.Claim) {
 		t.count("tour: an unfounded charge listed")
 	case d.sale.deals[0].cancelOnLoss:
 		t.fail(checkNeeds, "%v is unfounded, and has not been cancelled as it asked", c)
-	case t.closure == nil && !t.anyBase(d, byVendor):
+	case t.closure == nil && !t.anyBase(d, byVendor) && !t.anyCovered(d, byVendor):
 		t.fail(checkNeeds, "%v is unfounded, and the step that ended its base has finished", c)
 	default:
 		t.count("tour: an unfounded charge listed")
 	}
+}
+
+// anyCovered tests the bookings that a kept charge needs unasked. Each has taken the place of one of its bases,
+// and costs exactly what the charge pays beyond the booking on which it was kept.
+func (t *tour) anyCovered(d *deal, test func(*deal) bool) bool {
+	bases := t.token(d.token).bases
+	for i := 1; i < len(bases); i++ {
+		rest := d.price - t.deal(bases[i][0]).price
+		covered := func(heir *deal) bool {
+			return heir.price == rest && t.descends(heir, slices.Concat(bases[:i]...)) && test(heir)
+		}
+		if slices.ContainsFunc(t.sales, func(s *sale) bool { return slices.ContainsFunc(s.deals, covered) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// descends reports whether a deal follows one of some tokens, directly or through others.
+func (t *tour) descends(d *deal, from []string) bool {
+	return d != nil && (slices.Contains(from, d.base) || t.descends(t.deal(d.base), from))
 }
 
 // auditLooseEnds demands that the vendors' books bear out each reason for which a claim is listed.
