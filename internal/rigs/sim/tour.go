@@ -40,6 +40,8 @@ type tokenRecord struct {
 	// When a Resolve to cancel it was first sent, and when it was first seen committed, by tourism.heard. 0 if never.
 	cancelSentAt, committedAt int
 	commitLanded              bool
+	// undoFailures counts the reports of a failed cancellation that were acknowledged.
+	undoFailures int
 	// bases has the tokens that it was granted on, and then those of each rebase that was sent.
 	bases [][]string
 	// lostSome says that it was already unfounded when its grant was heard.
@@ -175,6 +177,8 @@ func (t *tour) judgeReport(r *v1.ReportRequest, result *v1.Result) {
 		record.confirmedAt = t.heard
 	case r.Outcome == v1.Report_REPORT_ENDED && record.endedAt == 0:
 		record.endedAt = t.heard
+	case r.Outcome == v1.Report_REPORT_UNDO_FAILED:
+		record.undoFailures++
 	}
 	if c.State == v1.ClaimState_CLAIM_STATE_CLAIMED {
 		t.count("tour: a report before the commit")

@@ -32,6 +32,7 @@ type sale struct {
 	ended, cancelled bool
 	firm             bool // it cannot be cancelled
 	undoFailed       bool // it was cancelled, and stands again
+	askedAgain       bool // after that, the vendor was asked to cancel it once more
 	fee              int64
 }
 
@@ -161,6 +162,7 @@ func (v *vendor) cancel(c *v1.Claim) *v1.Finding {
 	}
 	d.tour.judgeCancel(d, c)
 	s := d.sale
+	s.askedAgain = s.undoFailed
 	switch {
 	case s.ended:
 		return &v1.Finding{Outcome: pick(v.dice, v1.Outcome_OUTCOME_ENDED, v1.Outcome_OUTCOME_CANCELLED)}
