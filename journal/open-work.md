@@ -5,7 +5,7 @@
 ## First
 
 1. **TB9, a wrong result that nothing lists.** A batch's declined item is judged anew in a retry, if its step later filled that slot. The cure needs an answer for each member in `ClaimAll`, and in the three SDKs.
-2. **TC1, a backlog that never drains.** After [a provider's outage](provider-outage.md) the retries of shed steps keep the nodes saturated. No audit of those runs has ended, so it is not shown that they lose nothing.
+2. **TC1, a backlog that never drains.** After [a provider's outage](provider-outage.md) the retries of shed steps keep the nodes saturated. No audit of those runs has ended, so it is not shown that they lose nothing. It has no expected failure yet.
 3. [The exhaustive check](exhaustive-check.md) has no accounts, groups, `replaces` or `of`. TB2, TB6 and TB9 were all there. Add those calls before fixing more of the retry rules.
 4. MO7: a stored task whose name is not in NFC can gain a twin.
 5. A step that failed at level 6 has no record of its refusals, so its retry at level 7 may be granted them, as on 0.8.0. So may a refusal after 1,100 booked calls.
@@ -14,6 +14,15 @@
 ## Checks of 0.9.0
 
 [The exhaustive check](exhaustive-check.md), [the record of the three SDKs](sdk-record.md) and [the second readings](second-readings.md) have their own results.
+**The exhaustive check's finish line is not met:** 4 calls with one failure, and 3 with two, have not run whole on the present rules. `.ci/sweeps exhaustive` takes about four hours of one core.
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| The 133 Python cases | 784a48d1 | All hold |
+| 1,000 generated trips, seed 968286 | 784a48d1 | All hold. 53% of the faulty ones were listed or refused, and none of the mildly faulty. |
+| `test/promises` with 48 tasks at once, on one node | 4865a1e3 | No violation in 927,191 events. The million events before it found LN4 and LN5. |
+| The fleet through a rack loss | b434714c | A clean audit |
+| The expected failures of the known issues | | Not run since the cures. Some scripts may need the upgrade steps. |
 
 A tester retried about 1,100 tasks of real 0.8.0 nodes during and after a roll. Of some 500 that were judged, 42 differed from a run with no failure, unlisted.
 The 12 that were read look like 0.8.0's own faults in retries. No run on 0.8.0 alone was made, so it is not shown that the roll adds none.

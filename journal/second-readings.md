@@ -157,7 +157,7 @@ Several change their workload, since level 7 refuses a charge with no purpose, a
 | The simulator's other new cases | A cancel of a charge now reaches its additions, as it did its refunds. A payment that came first in its step may be UNFOUNDED. A Begin with a claim may be DIFFERS once somebody has sent its step's Finish, but the judge does not compare the two calls. |
 | `test/promises` | The same draws. Stricter, since the model no longer allows level 5's two looser rules. |
 | `test/promises`, after LN5 | As strict for bookings. A granted `add` excuses a STALE over the one part that it follows, as an amendment did. A cancel of a payment's earlier token now passes an `add` that raises it, which the protocol promised in 0.8.0 too. The part that an `add` follows is the ledger's word: no judge here demands that it is of the sale that `of` named. The simulator's `judgeFollowUp` does. Its two new tests were run, and no plant. |
-| The simulator, after SM1 and SM2 | No dice change. SM1 mends the mock bank, and adds a demand that a follow-up is granted on the sale that it named. SM2 accepts one more listing, only for an exact sum that the manual now states. |
+| The simulator, after SM1 to SM3 | No dice change. SM1 mends the mock bank, and adds a demand that a follow-up is granted on the sale that it named. SM2 accepts one more listing, only for an exact sum that the manual now states. SM3 accepts a listing only after a second cancel and a second UNDO_FAILED, as money.md says. |
 | `test/planted`, `test/plantedtrips` | Each bug is planted with the core off, so the same judges as before must catch it. No seed or limit changed. |
 | `test/model` | Level 6 has the same traffic, and is as exact. Level 7 is new, and covers less: it keeps back a claim like one that was refused, and its charges are stated as bookings. [Stated as charges, 35 trips disagreed](model.md#level-7). |
 | `test/cluster`, `test/backup`, `test/erasure` | Calls and imports gain a request and a currency. Two sums over erased tasks ask for a partial total (`leftSince`), and demand the same figures. |
