@@ -21,6 +21,9 @@ const (
 	// only for firstDialTurn, and each further one for twice as long. A client cannot tell a frozen node
 	// from one with a queue of handshakes, and a shorter turn would have a rush dial every node.
 	dialTurn, firstDialTurn = time.Second, 250 * time.Millisecond
+	// A node's kernel accepts a connection however busy the node is. So while no node is up, a dial
+	// that has not got that far holds up the next only for connectTurn, which doubles likewise.
+	connectTurn = 10 * time.Millisecond
 )
 
 var (
@@ -77,6 +80,8 @@ func (c *cluster) dialNext() (wait time.Duration) {
 		switch {
 		case c.patient():
 			turn = time.Duration(c.dialling) * patientDialTurn
+		case len(up) == 0 && c.handshakeAt.Before(c.latest.dialedAt):
+			turn = min(connectTurn<<min(c.dialling-1, 8), dialTurn)
 		case len(up) == 0 || c.standbyAt.Equal(now):
 			turn = min(firstDialTurn<<min(c.dialling-1, 4), dialTurn)
 		}
@@ -107,7 +112,23 @@ func (c *cluster) dialNext() (wait time.Duration) {
 	} else {
 		c.dial(c.open, best)
 	}
-	return firstDialTurn
+	return connectTurn
+}
+
+// handshakeDelay says how long a dial that has just connected must wait before it says anything. A distant
+// client connects to several nodes before the first has answered, and only one of them should pay for a handshake.
+func (c *cluster) handshakeDelay(n *node) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n.pinned || len(c.linksInUse()) > 0 {
+		return 0
+	}
+	now := time.Now()
+	c.handshakeAt = later(now, c.handshakeAt.Add(firstDialTurn))
+	if c.dialling == 1 {
+		c.handshakeAt = now
+	}
+	return c.handshakeAt.Sub(now)
 }
 
 // reasonToDial also returns from when it holds. It needs c.mu.

@@ -37,6 +37,7 @@ type link struct {
 	carrier     carrier
 	clusterID   atomic.Pointer[string] // From its last probe.
 	namesLeader bool                   // Results have served_by.
+	connected   atomic.Bool            // Its first connection has been accepted.
 	used        atomic.Bool            // Since the last sweep.
 	requests    atomic.Int32           // Likewise, up to dialPaysInCrowd.
 	swept       bool                   // It is older than that sweep. Under cluster.mu.
@@ -202,6 +203,13 @@ func (l *link) dial(_ context.Context, network, addr string) (net.Conn, error) {
 	conn, err := l.reach(l.ctx, network, addr)
 	if err != nil {
 		return nil, err
+	}
+	if !l.connected.Swap(true) {
+		select {
+		case <-time.After(l.node.cluster.handshakeDelay(l.node)):
+		case <-l.ctx.Done():
+			return nil, errors.Join(context.Cause(l.ctx), conn.Close())
+		}
 	}
 	return &linkConn{conn, context.AfterFunc(l.ctx, func() { _ = conn.Close() })}, nil
 }

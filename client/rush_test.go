@@ -3,8 +3,10 @@ package client_test
 import (
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -64,4 +66,55 @@ func TestTheFirstNodeToAnswerEndsTheOtherDials(t *testing.T) {
 	case <-time.After(eventuallyWithin):
 		t.Error("the first dial goes on")
 	}
+}
+
+// Each connection takes far longer than a dial's short turn, as from another continent.
+func TestADistantClientConnectsToSeveralNodesAndGreetsOne(t *testing.T) {
+	t.Parallel()
+	nodes := thirty(t)
+	var dials, greeted atomic.Int64
+	others := make(chan struct{})
+	c := connectTo(t, client.Options{Addrs: addrsOf(nodes[:3]), Silence: time.Hour, Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if dials.Add(1) == 3 {
+			close(others)
+		}
+		<-others
+		conn, err := dialTCP(ctx, network, addr)
+		return &greetedConn{Conn: conn, count: &greeted}, err
+	}})
+	began := time.Now()
+	must(t, c.Connect(t.Context()))
+	turns := 1 + int64(time.Since(began)/(250*time.Millisecond)) // A busy machine gives the next node its turn.
+	if greeted.Load() > turns {
+		t.Errorf("%d nodes were greeted in %d turns", greeted.Load(), turns)
+	}
+}
+
+// greetedConn counts the connections that anything was written to.
+type greetedConn struct {
+	net.Conn
+	count *atomic.Int64
+	once  sync.Once
+}
+
+func (c *greetedConn) Write(p []byte) (int, error) {
+	c.once.Do(func() { c.count.Add(1) })
+	return c.Conn.Write(p)
+}
+
+func TestASeedThatAcceptsNoConnectionHoldsUpTheNextOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dials atomic.Int64
+		c, err := client.New(client.Options{Addrs: []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			dials.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}})
+		must(t, err)
+		defer c.Close()
+		time.Sleep(15 * time.Millisecond)
+		equal(t, "dials after 15 ms", dials.Load(), 2)
+		time.Sleep(20 * time.Millisecond)
+		equal(t, "dials after 35 ms", dials.Load(), 3)
+	})
 }

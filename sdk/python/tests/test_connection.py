@@ -48,8 +48,8 @@ def test_a_client_connects_ahead_and_resumes_its_session_after_a_reset(secure, m
     address, ca, key, _ = secure
     dial, dialled = Http._dial, []
 
-    async def noting(http):
-        connection = await dial(http)
+    async def noting(*args):
+        connection = await dial(*args)
         resumed = connection.writer.get_extra_info("ssl_object").session_reused
         dialled.append((connection.writer.get_extra_info("socket"), resumed))
         return connection

@@ -1,6 +1,7 @@
 """Which nodes a client connects to and uses, with scripted ones."""
 
 import select
+import socket
 import struct
 import threading
 import time
@@ -12,6 +13,7 @@ from conftest import eventually
 from protobuf import Oneof
 
 from intentledger import Ledger
+from intentledger._core import link as linking
 from intentledger._core import nodes as dialling
 from intentledger._gen.intentledger.v1 import ledger_pb as pb
 from intentledger._gen.intentledger.v1 import stream_pb as wire
@@ -166,3 +168,20 @@ def test_a_proxy_that_passes_no_upgrade_gets_plain_calls():
     with scripted("a") as (proxy,), Ledger(proxy.address) as ledger:
         proxy.upgrades = False
         assert ledger.effects("trip") == [] and (proxy.asked, proxy.streams) == (1, 0)
+
+
+@contextmanager
+def accepting_nothing():
+    """An address whose queue of connections is full, so that the kernel drops further ones."""
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as full, socket.create_connection(full.getsockname()):
+        yield f"127.0.0.1:{full.getsockname()[1]}"
+
+
+def test_a_seed_that_accepts_no_connection_does_not_get_a_whole_turn(monkeypatch):
+    for name in "_DIAL_TURN", "_URGENT_DIAL_TURN":
+        monkeypatch.setattr(dialling, name, 1e6)
+    monkeypatch.setattr(linking, "_DIAL_TIMEOUT", 1e6)
+    with scripted("a") as (node,), accepting_nothing() as silent:
+        for _ in range(10):  # The first seed is drawn at random.
+            with Ledger([silent, node.address], timeout=10) as ledger:
+                assert ledger.effects("trip") == []

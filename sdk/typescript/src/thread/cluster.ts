@@ -18,6 +18,11 @@ const STANDBY_WITHIN_MS = 5_000;
 /** How long a dial holds up the next. */
 const [DIAL_TURN_MS, URGENT_DIAL_TURN_MS] = [1_000, 250];
 /**
+ * A node's kernel accepts a connection however busy the node is. So while no node is up, a dial that has not got that far
+ * holds up the next only for this long, and each further one for twice as long.
+ */
+const CONNECT_TURN_MS = 10;
+/**
  * After a reset in a crowd, every node has a line of handshakes. Clients that took those for frozen nodes would dial on, and
  * the lines would never end. So for a while a dial holds up the next for longer, and time limits are stretched.
  */
@@ -55,6 +60,9 @@ export class Cluster {
   readonly #dials = new Map<Node, Link>();
   #standbyAt = Infinity;
   #patientUntil = -Infinity;
+  /** The turn of the last dial that connected while no node was up. */
+  #handshakeAt = -Infinity;
+  #nextDial: NodeJS.Timeout | undefined;
   crowded = false;
   /** Since the last sweep. */
   #requests = 0;
@@ -212,9 +220,11 @@ export class Cluster {
   #dialNext(): void {
     const [at, racks, isUp] = [now(), this.#racks(), this.#inUse().length > 0];
     const needsStandby = racks.size < 2 && at >= Math.max(this.#standbyAt, this.#patientUntil) && (this.#standbyAt === 0 || this.#keepsStandby());
-    const usualTurnMs = needsStandby || !isUp ? Math.min(URGENT_DIAL_TURN_MS * this.#dials.size, DIAL_TURN_MS) : DIAL_TURN_MS;
+    const latest = Math.max(...[...this.#dials.keys()].map(({ dialledAt }) => dialledAt));
+    const urgentTurnMs = !isUp && this.#handshakeAt < latest ? CONNECT_TURN_MS * 2 ** (this.#dials.size - 1) : URGENT_DIAL_TURN_MS * this.#dials.size;
+    const usualTurnMs = needsStandby || !isUp ? Math.min(urgentTurnMs, DIAL_TURN_MS) : DIAL_TURN_MS;
     const turnMs = at < this.#patientUntil ? PATIENT_DIAL_TURN_MS * this.#dials.size : usualTurnMs;
-    if ([...this.#dials.keys()].some(({ dialledAt }) => at < dialledAt + turnMs)) return;
+    if (at < latest + turnMs) return this.#dialIn(latest + turnMs - at);
     const wanted = [...this.#nodes.values()].filter((node) => {
       const hurry = !isUp && node.known && node.failure?.code !== "denied";
       if (node.link || this.#dials.has(node) || at < node.dialledAt + (hurry ? REDIAL_MS / 2 : node.pauseMs)) return false;
@@ -223,7 +233,25 @@ export class Cluster {
       return !isUp || pays || (needsStandby && !racks.has(node.rack));
     });
     const [next] = wanted.sort((a, b) => (isUp ? 0 : Number(b.wasReset) - Number(a.wasReset) || Number(b.known) - Number(a.known)) || a.dialledAt - b.dialledAt);
-    if (next) void this.#connect(next);
+    if (!next) return;
+    void this.#connect(next);
+    this.#dialIn(CONNECT_TURN_MS);
+  }
+
+  #dialIn(ms: number): void {
+    clearTimeout(this.#nextDial);
+    this.#nextDial = setTimeout(() => this.#dialNext(), ms);
+  }
+
+  /**
+   * How long a dial that has just connected must wait before it says anything. A distant client connects to several
+   * nodes before the first has answered, and only one of them should pay for a handshake.
+   */
+  #handshakeDelayMs(): number {
+    if (this.#inUse().length > 0) return 0;
+    const at = now();
+    this.#handshakeAt = this.#dials.size > 1 ? Math.max(at, this.#handshakeAt + URGENT_DIAL_TURN_MS) : at;
+    return this.#handshakeAt - at;
   }
 
   async #connect(node: Node): Promise<void> {
@@ -231,11 +259,11 @@ export class Cluster {
     node.dialledAt = now();
     this.#dials.set(node, link);
     try {
-      this.#linked(node, link, await link.open(this.#routes, this.#patience()).finally(() => this.#dials.delete(node)));
+      this.#linked(node, link, await link.open(this.#routes, this.#patience(), () => this.#handshakeDelayMs()).finally(() => this.#dials.delete(node)));
       await new Promise<void>((resolve) => onAbort(link.failed, resolve));
       const lasted = now() - node.dialledAt >= LONG_REDIAL_MS;
       if (lasted) node.pauseMs = 0;
-      node.wasReset = lasted && link.silentMs < this.settings.silenceMs;
+      node.wasReset = lasted && !link.endedByNode && link.silentMs < this.settings.silenceMs;
       if (node.wasReset && this.crowded && this.#inUse().length === 0) this.#patientUntil = now() + PATIENT_FOR_MS + jittered(STANDBY_WITHIN_MS);
       [this.#up, this.#standbyAt] = [this.#avoiding(node).slice(0, -1), now() + jittered(STANDBY_WITHIN_MS)];
     } catch (error) {

@@ -12,7 +12,7 @@ import { LedgerError, messageOf } from "../errors.js";
 import { RefusalSchema } from "../gen/intentledger/v1/ledger_pb.js";
 import { ErrorSchema, type Error as Failure } from "../gen/intentledger/v1/stream_pb.js";
 import { checkIdentity } from "../revoked.js";
-import { now } from "../signals.js";
+import { now, onAbort, sleep } from "../signals.js";
 import { CODES, type Settings } from "./messages.js";
 
 const UPGRADE = { "content-type": "application/connect+proto", connection: "upgrade", upgrade: "connect-stream" };
@@ -46,7 +46,7 @@ export async function locate(addr: string, { key, tls, ca, revoked }: Settings):
   const session = sessions.get(origin);
   const checkServerIdentity = checkIdentity.bind(null, revoked);
   const agent = new (tls ? https : http).Agent({ keepAlive: true, ca, checkServerIdentity, rejectUnauthorized: true, lookup, autoSelectFamily: true, ...(session && { session }) });
-  return new Http(agent, origin, key);
+  return new Http(agent, origin, key, { host, port, lookup, autoSelectFamily: true, noDelay: true });
 }
 
 /** Its agent keeps idle connections, so a link's first call and its stream share one handshake. */
@@ -55,7 +55,24 @@ export class Http {
     readonly agent: http.Agent,
     private readonly origin: string,
     private readonly key: string,
+    private readonly target: net.NetConnectOpts,
   ) {}
+
+  /** Makes the connection for the agent's first request. Once that has been accepted, it is silent for `handshakeDelayMs`. */
+  async connect(handshakeDelayMs: () => number, failed: AbortSignal): Promise<void> {
+    const socket = net.connect(this.target).on("error", () => undefined);
+    onAbort(failed, () => socket.destroy());
+    await once(socket, "connect", { signal: failed });
+    const delayMs = handshakeDelayMs();
+    if (delayMs > 0) await sleep(delayMs, failed);
+    if (socket.destroyed) throw new Error("the connection closed");
+    const agent = this.agent as http.Agent & { createConnection: (options: object) => net.Socket };
+    const usual = agent.createConnection.bind(agent);
+    agent.createConnection = (options) => {
+      agent.createConnection = usual;
+      return agent instanceof https.Agent ? usual({ ...options, socket }) : socket;
+    };
+  }
 
   /** Returns the response or an Error message. */
   async call(method: DescMethod, request: Message, signal?: AbortSignal): Promise<Message> {

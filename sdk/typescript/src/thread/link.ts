@@ -53,6 +53,8 @@ export class Link {
   #http: Http | undefined;
   #socket: Socket | undefined;
   used = false;
+  /** The node ended the stream in good order, as it does to send its clients elsewhere. */
+  endedByNode = false;
   silentMs = 0;
   /** Silence counts from the later of these. The second is for a request that may be slow to upload. */
   #silentFrom = 0;
@@ -89,12 +91,13 @@ export class Link {
   }
 
   /** Connects, and returns the node's routes. It leaves them out if they are the `known` ones. */
-  async open(known?: GetRoutesResponse, patience = 1): Promise<GetRoutesResponse> {
+  async open(known?: GetRoutesResponse, patience = 1, handshakeDelayMs = () => 0): Promise<GetRoutesResponse> {
     const http = (this.#http = await locate(this.addr, this.settings));
     this.failed.throwIfAborted();
     onAbort(this.failed, () => http.agent.destroy());
     const timer = setTimeout(() => this.fail(new Error("no answer while connecting")), patience * PROBE_TIMEOUT_MS + this.settings.silenceMs);
     try {
+      await http.connect(handshakeDelayMs, this.failed);
       const routes = await this.#getRoutes(http, known);
       if (routes.movedTo) return routes;
       if (!known && routes.routes.length === 0) throw new Error("it has no partitions; has the cluster been created with init?");
@@ -234,7 +237,8 @@ export class Link {
     const sizeOfNext = () => HEADER_BYTES + (rest.length < HEADER_BYTES ? 0 : rest.readUInt32BE(1));
     for (let size; (size = sizeOfNext()) <= rest.length; rest = rest.subarray(size)) {
       const message = rest.subarray(HEADER_BYTES, size);
-      if (rest.readUInt8() & LAST_MESSAGE) return void this.fail(failureOf(message));
+      this.endedByNode = (rest.readUInt8() & LAST_MESSAGE) !== 0;
+      if (this.endedByNode) return void this.fail(failureOf(message));
       // A copy, or each payload would take the whole of a shared buffer along to the caller's thread.
       const { results, silent, quietMs } = fromBinary(ExchangeResponseSchema, new Uint8Array(message));
       this.#silentFrom = now() + quietMs;

@@ -4,8 +4,9 @@ import asyncio
 import base64
 import json
 import socket
-import ssl
 from collections import deque
+from collections.abc import Callable
+from contextlib import ExitStack
 from typing import Any, NamedTuple
 
 import h11
@@ -58,6 +59,10 @@ class Http:
         found = await asyncio.wrap_future(in_thread(socket.getaddrinfo, node.host, node.port, 0, socket.SOCK_STREAM))
         self._ips = deque(sorted({str(entry[4][0]) for entry in found}))
         self._ips.rotate(turn)
+
+    async def connect(self, handshake_delay: Callable[[], float]) -> None:
+        """Makes the first connection. Once that has been accepted, it is silent for `handshake_delay` seconds."""
+        self._idle.append(await self._dial(handshake_delay))
 
     async def call(self, service: str, request: Message[Any], response: type[Message[Any]]) -> Any:
         """Returns the response or an Error."""
@@ -119,17 +124,33 @@ class Http:
             writer.transport.abort()
             raise Denied(f"the certificate of node {self._address} has been revoked")
 
-    async def _dial(self) -> Connection:
-        """If one IP address of the name refuses, this tries the next. A silent one fails it, until the next turn."""
-        ips, tls = self._ips.copy(), self._settings.tls
+    async def _dial(self, handshake_delay: Callable[[], float] = lambda: 0) -> Connection:
+        tls, connected = self._settings.tls, await self._reach()
         options: dict[str, Any] = {"ssl": tls, "server_hostname": self._address.host} if tls else {}
         session_to_resume.set(self._settings.sessions.get(self._address))
+        try:
+            await asyncio.sleep(handshake_delay())
+        except asyncio.CancelledError:
+            connected.close()
+            raise
+        streams = await asyncio.open_connection(sock=connected, limit=READ_BYTES, **options)
+        if tls:
+            self._refuse_if_revoked(streams[1])
+        return Connection(*streams, h11.Connection(h11.CLIENT))
+
+    async def _reach(self) -> socket.socket:
+        """If one IP address of the name refuses, this tries the next. A silent one fails it, until the next turn."""
+        ips = self._ips.copy()
         while True:
+            ip = ips.popleft()
             try:
-                streams = await asyncio.open_connection(ips.popleft(), self._address.port, limit=READ_BYTES, **options)
-                if tls:
-                    self._refuse_if_revoked(streams[1])
-                return Connection(*streams, h11.Connection(h11.CLIENT))
-            except OSError as e:
-                if not ips or isinstance(e, ssl.SSLError):
+                with ExitStack() as on_failure:
+                    family = socket.AF_INET6 if ":" in ip else socket.AF_INET
+                    reaching = on_failure.enter_context(socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP))
+                    reaching.setblocking(False)
+                    await asyncio.get_running_loop().sock_connect(reaching, (ip, self._address.port))
+                    on_failure.pop_all()
+                    return reaching
+            except OSError:
+                if not ips:
                     raise

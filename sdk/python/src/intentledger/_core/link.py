@@ -61,20 +61,22 @@ class Link:
         """False once it has failed, and while it is set aside as silent."""
         self.used, self.dial_timeout = False, _DIAL_TIMEOUT
         self.broke = False
-        """It failed while it was in use, and so neither for its silence nor because this client closed it."""
+        """It failed while it was in use: not for its silence, and not because either side ended it."""
         self.generation = 0
         """The highest that its client has seen. A node that has missed that recovery ends the stream."""
         self._reported = False  # Another node has said that this one is silent, and nothing has come from it since.
         self._cut: asyncio.Timeout | None = None
         self.failure: LedgerError | None = None
 
-    async def run(self, turn: int, known: wire.GetRoutesRequest, on_up: _OnUp) -> LedgerError:
+    async def run(
+        self, turn: int, known: wire.GetRoutesRequest, handshake_delay: Callable[[], float], on_up: _OnUp
+    ) -> LedgerError:
         """Connects and serves until the link fails, and returns why it did."""
         failure: LedgerError = Unavailable(f"node {self.address} closed the connection")
         try:
             await self._http.look_up(turn)
             with closing(self._http):
-                await self._serve(known, on_up)
+                await self._serve(known, handshake_delay, on_up)
         except LedgerError as e:
             failure = e
         except TimeoutError:
@@ -90,8 +92,9 @@ class Link:
             self._give_back()
         return failure
 
-    async def _serve(self, known: wire.GetRoutesRequest, on_up: _OnUp) -> None:
+    async def _serve(self, known: wire.GetRoutesRequest, handshake_delay: Callable[[], float], on_up: _OnUp) -> None:
         async with asyncio.timeout(self.dial_timeout) as self._cut:
+            await self._http.connect(handshake_delay)
             routes = await self._http.call("Stream", known, wire.GetRoutesResponse)
             if isinstance(routes, wire.Error):
                 raise self._ended(routes)
@@ -130,6 +133,7 @@ class Link:
                 message = bytes(buffer[_HEADER.size : end])
                 del buffer[:end]
                 if flags & _LAST_MESSAGE:
+                    self.in_use = False
                     raise self._ended(error_from(message, last_message=True))
                 self._heed(wire.ExchangeResponse.from_binary(message))
             if not (data := await stream.reader.read(READ_BYTES)):

@@ -26,6 +26,9 @@ _DIAL_PAYS, _SWEEP_EVERY = 10, 60.0  # So many requests for a leader, within one
 _DIAL_PAYS_IN_CROWD, _KEEP_PAYS_IN_CROWD = 60, 20  # A node that has thousands feels the memory of each.
 _STANDBY_WITHIN = 5.0  # It is dialled in the second half of this, when a rush of new workers is over.
 _DIAL_TURN, _URGENT_DIAL_TURN = 1.0, 0.25  # How long a dial holds up the next.
+# A node's kernel accepts a connection however busy the node is. So while no node is up, a dial that has not got that
+# far holds up the next only for this long, and each further one for twice as long.
+_CONNECT_TURN = 0.01
 # After a reset in a crowd, every node has a line of handshakes. Clients that took those for frozen nodes would dial on,
 # and the lines would never end. So for a while a dial holds up the next for longer, and time limits are stretched.
 _PATIENT_FOR, _PATIENT_DIAL_TURN, _PATIENCE_TIMES = 15.0, 3.0, 4
@@ -64,6 +67,8 @@ class Nodes:
         self._up: dict[Link, _Node] = {}  # The first is the home. One that fails goes last.
         self._dials: dict[_Node, asyncio.Task[None]] = {}
         self._standby_at, self._patient_until = math.inf, 0.0
+        self._handshake_at = -math.inf  # The turn of the last dial that connected while no node was up.
+        self._next_dial: asyncio.TimerHandle | None = None
         self._routes, self._stale = wire.GetRoutesResponse(), False
         self._members: dict[int, _Node] = {}
         self._spans_sites, self._leading_site = False, ""
@@ -195,9 +200,13 @@ class Nodes:
         now, racks, is_up = time.monotonic(), self._racks(), bool(self.links())
         needs_standby = len(racks) < 2 and now >= self._standby_at and (self._standby_at == 0 or self._keeps_standby())
         turn = min(_URGENT_DIAL_TURN * len(self._dials), _DIAL_TURN) if needs_standby or not is_up else _DIAL_TURN
+        latest = max((node.dialled_at for node in self._dials), default=-math.inf)
         if patient := now < self._patient_until:
             turn = _PATIENT_DIAL_TURN * len(self._dials)
-        if any(now < node.dialled_at + turn for node in self._dials):
+        elif not is_up and self._handshake_at < latest:
+            turn = min(_CONNECT_TURN * 2 ** min(len(self._dials) - 1, 8), _DIAL_TURN)
+        if now < latest + turn:
+            self._dial_in(latest + turn - now)
             return
 
         def is_wanted(node: _Node) -> bool:
@@ -215,6 +224,23 @@ class Nodes:
         if wanted := [node for node in self._nodes.values() if is_wanted(node)]:
             node = min(wanted, key=rank)
             node.dialled_at, node.turn, self._dials[node] = now, node.turn + 1, spawn(self._connect(node))
+            self._dial_in(_CONNECT_TURN)
+
+    def _dial_in(self, seconds: float) -> None:
+        if self._next_dial is not None:
+            self._next_dial.cancel()
+        self._next_dial = self._later(seconds, self._dial_next)
+
+    def _handshake_delay(self) -> float:
+        """How long a dial that has just connected must wait before it says anything.
+
+        A distant client connects to several nodes before the first has answered, and only one should pay a handshake.
+        """
+        if self.links():
+            return 0
+        now = time.monotonic()
+        self._handshake_at = max(now, self._handshake_at + _URGENT_DIAL_TURN) if len(self._dials) > 1 else now
+        return self._handshake_at - now
 
     async def _connect(self, node: _Node) -> None:
         link = Link(node.address, self._settings, self._announce, partial(self._report_silent, node))
@@ -222,7 +248,7 @@ class Nodes:
         known.generation = self._generation
         link.dial_timeout *= self._patience()
         try:
-            node.failure = await link.run(node.turn, known, lambda routes: self._linked(node, link, routes))
+            node.failure = await link.run(node.turn, known, self._handshake_delay, partial(self._linked, node, link))
         finally:
             self._dials.pop(node, None)
         lasted = link in self._up and time.monotonic() - node.dialled_at >= _LONG_REDIAL
