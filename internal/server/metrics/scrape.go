@@ -9,6 +9,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/tally"
+	"intentledger/internal/server/wire"
 )
 
 var waitingStates = []v1.ClaimState{
@@ -37,6 +38,7 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	s.collectDamage(out)
 	s.collectJobs(out)
 	s.collectAccounts(out)
+	s.collectEnvelopes(out)
 	out <- histogram(describe("log_sync_seconds", "Time to write a frame of the log and sync it."), &s.LogSyncs)
 
 	counter := func(name, help string, value uint64) {
@@ -78,6 +80,13 @@ func (s *scrape) collectOperations(out chan<- prometheus.Metric) {
 		if m > 0 {
 			out <- histogram(latency, &s.Latency[m], method)
 		}
+	}
+}
+
+func (s *scrape) collectEnvelopes(out chan<- prometheus.Metric) {
+	sent := describe("peer_messages_total", "Messages that this node sent to other nodes, by their main purpose.", "purpose")
+	for purpose, count := range s.Envelopes {
+		out <- prometheus.MustNewConstMetric(sent, prometheus.CounterValue, float64(count), wire.Purpose(purpose).String())
 	}
 }
 

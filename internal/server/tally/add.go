@@ -33,6 +33,7 @@ func (c *Counts) add(other *Counts) {
 	c.LateEffects += other.LateEffects
 	c.Shed += other.Shed
 	c.Accounts.add(&other.Accounts)
+	addEach(c.Envelopes[:], other.Envelopes[:])
 }
 
 func (h *Histogram) add(other *Histogram) {

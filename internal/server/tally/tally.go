@@ -9,6 +9,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
+	"intentledger/internal/server/wire"
 )
 
 // Vitals is a copy of a node's counts, and its state at one moment.
@@ -59,6 +60,7 @@ type Counts struct {
 	Elections, LeaseExpiries, Shed uint64
 	LateEffects, RuleFaults        uint64
 	Accounts                       AccountCounts
+	Envelopes                      [wire.Purposes]uint64
 }
 
 // ClaimCounts are numbers of claims, by state.
