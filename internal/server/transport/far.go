@@ -104,16 +104,27 @@ func (t *Transport) readMeters() {
 		all := maps.Clone(t.meters)
 		t.mu.Unlock()
 		for addr, meters := range all {
-			packets, lost := 0, 0
-			for _, m := range meters {
-				if now := t.limits.count(m.conn); now != (tcpCounts{}) {
-					packets, lost = packets+int(now.packets-m.last.packets), lost+int(int32(now.lost-m.last.lost))
-					m.last = now
-				}
-			}
-			if packets != 0 || lost != 0 {
-				t.config.Sent(addr, packets, lost)
-			}
+			t.readMetersOf(addr, meters)
 		}
+	}
+}
+
+func (t *Transport) readMetersOf(addr string, meters []*meter) {
+	packets, lost := 0, 0
+	for _, m := range meters {
+		switch now := t.limits.count(m.conn); {
+		case now == tcpCounts{}:
+		case now.leastRoundTrip < t.limits.far: // It only seemed far, because a machine was busy during the dial.
+			t.mu.Lock()
+			delete(t.meters, addr)
+			t.mu.Unlock()
+			return
+		default:
+			packets, lost = packets+int(now.packets-m.last.packets), lost+int(int32(now.lost-m.last.lost))
+			m.last = now
+		}
+	}
+	if packets != 0 || lost != 0 {
+		t.config.Sent(addr, packets, lost)
 	}
 }

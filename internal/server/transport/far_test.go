@@ -39,3 +39,21 @@ func TestAFarPeersGroupsTakeLanesAndKeepTheirOrder(t *testing.T) {
 		counted += receive(t, reports)
 	}
 }
+
+func TestAPeerThatWasOnlySlowDuringTheDialIsNearAgain(t *testing.T) {
+	var roundTrip atomic.Int64
+	roundTrip.Store(int64(80 * time.Millisecond))
+	busy := defaultLimits
+	busy.count = func(net.Conn) tcpCounts { return tcpCounts{leastRoundTrip: time.Duration(roundTrip.Load())} }
+	a, b := start(t, Config{}, busy), plain(t)
+	sendUntilHeard(t, a, b)
+	if !a.isFar(b.Addr()) {
+		t.Fatal("it did not seem far")
+	}
+	roundTrip.Store(int64(time.Millisecond))
+	for deadline := time.Now().Add(patience); a.isFar(b.Addr()); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it stays far")
+		}
+	}
+}
