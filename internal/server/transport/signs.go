@@ -17,6 +17,20 @@ type route struct {
 	lane  int // Of data. It is 0 unless the peer is far.
 }
 
+// needsOneConnection reports whether signs of life may go with an envelope's data, since too little is ahead of them to
+// hold them up. Among 300 nodes, each forwards to every other about once in two seconds, and a second
+// connection would double the handshakes and the sockets. The pings between two followers soon open it, so an election need not dial.
+func (t *Transport) needsOneConnection(addr string, e *wire.Envelope) bool {
+	t.mu.Lock()
+	data, hasOthers := t.peers[route{addr: addr}], t.peers[route{addr: addr, signs: true}] != nil || t.meters[addr] != nil
+	ahead := 0
+	if data != nil {
+		ahead = data.carried + data.bytes
+	}
+	t.mu.Unlock()
+	return !hasOthers && ahead+e.SizeVT() <= socket.LightBytes
+}
+
 // Split parts an envelope's signs of life from its data. They are pings, heartbeats, votes, and small
 // renewals of leases. Either result may be nil, and e is not changed.
 func Split(e *wire.Envelope) (signs, data *wire.Envelope) {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"intentledger/internal/server/socket"
 	"intentledger/internal/server/wire"
 )
 
@@ -90,4 +92,20 @@ func TestALongTransferIsReportedBeforeItEnds(t *testing.T) {
 	_, err := conn.Write(frame)
 	must(t, err)
 	receive(t, b.got)
+}
+
+func TestAStrangerGetsASecondConnectionOnlyBehindMuchData(t *testing.T) {
+	t.Parallel()
+	a := plain(t)
+	addr, conns := rawPeer(t)
+	a.Send(addr, &wire.Envelope{Cluster: "ours", Ping: true, Forwards: []*wire.Forward{{Id: 1}}})
+	if got := firstEnvelope(t, receive(t, conns)); !got.Ping || len(got.Forwards) != 1 {
+		t.Fatalf("the first connection has %v", got)
+	}
+	large := &wire.Command{Namespace: strings.Repeat("n", socket.LightBytes)}
+	a.Send(addr, &wire.Envelope{Cluster: "ours", Forwards: []*wire.Forward{{Id: 2, Command: large}}})
+	a.Send(addr, &wire.Envelope{Cluster: "ours", Pong: true})
+	if got := firstEnvelope(t, receive(t, conns)); !got.Pong {
+		t.Fatalf("the second connection has %v", got)
+	}
 }

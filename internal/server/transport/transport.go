@@ -1,7 +1,7 @@
 // Package transport carries envelopes between nodes over TCP, with no promise of delivery.
 //
 // A node has two connections to a peer, one for signs of life and one for data, and each keeps its order.
-// A far peer gets more for data.
+// A far peer gets more for data. One that shares no Raft group and is sent little gets a single one.
 // A connection carries one direction. Inside TLS, if there is any, it begins with the line
 // "intentledger/2 <the sender's peer address>\n", and goes on with frames.
 package transport
@@ -153,6 +153,10 @@ func (t *Transport) Sockets() *socket.Set { return t.sockets }
 // Send sends or queues e for the node at addr, or drops it. It never blocks. It frees e once that is encoded,
 // which may be later, so the caller must not use e again or change its calls.
 func (t *Transport) Send(addr string, e *wire.Envelope) {
+	if len(e.Messages) == 0 && t.needsOneConnection(addr, e) {
+		t.send(route{addr: addr}, e)
+		return
+	}
 	signs, data := Split(e)
 	switch {
 	case e.Cluster != "" && t.isFar(addr):
@@ -196,7 +200,7 @@ func (t *Transport) claimOrQueue(to route, e *wire.Envelope, size int) (claimed 
 		t.peers[to] = p
 		t.senders.Go(p.run)
 	}
-	p.used = true
+	p.used, p.carried = true, p.carried+size+queuedOverhead
 	if p.claim(size) {
 		return p
 	}
