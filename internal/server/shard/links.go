@@ -33,12 +33,13 @@ type link struct {
 	out      *wire.Envelope
 	outBytes int // of its messages, forwards and answers
 
-	answerDebt time.Duration        // when the large answers sent to it will have been paid for
-	callsAt    *atomic.Int64        // the uptime at which calls last passed between it and any shard, or 0
-	watchedAt  time.Duration        // its last turn to be pinged for the sake of its calls
-	announceAt time.Duration        // the earliest that clients may be told again of its loss
-	inbound    map[inboundKey]*Call // its calls, being served here
-	fetches    map[uint32]fetch     // its latest, by group
+	answerDebt   time.Duration        // when the large answers sent to it will have been paid for
+	callsAt      *atomic.Int64        // the uptime at which calls last passed between it and any shard, or 0
+	watchedAt    time.Duration        // its last turn to be pinged for the sake of its calls
+	announceAt   time.Duration        // the earliest that clients may be told again of its loss
+	inbound      map[inboundKey]*Call // its calls, being served here
+	inboundSince time.Duration        // since when it has had some
+	fetches      map[uint32]fetch     // its latest, by group
 }
 
 func (s *Shard) link(id uint64) *link {
@@ -106,6 +107,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 	if s.dir != nil {
 		e.From, e.Cluster, e.DirectoryVersion = s.id, s.dir.Cluster, s.dir.Version
 	}
+	s.counts.Envelopes[wire.PurposeOf(e)]++
 	s.Node.Send(addr, e)
 }
 
