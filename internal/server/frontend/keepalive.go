@@ -14,10 +14,12 @@ func (s *Server) keepAlive(ctx context.Context) {
 	var due []*exchange
 	var breather socket.Breather
 	defer breather.Close()
-	for ; ctx.Err() == nil; time.Sleep(keepAliveSweep) {
-		due = s.supervisor.dueBy(uptime(), due[:0])
+	for ctx.Err() == nil {
+		var next time.Duration
+		due, next = s.supervisor.dueBy(uptime(), due[:0])
 		notifyAll(due, "", &breather)
 		clear(due)
+		time.Sleep(max(next-uptime(), keepAliveSweep))
 	}
 }
 

@@ -72,19 +72,23 @@ func (s *supervisor) shuffled() []*exchange {
 	return all
 }
 
-// dueBy appends the streams whose keep-alive is due.
-func (s *supervisor) dueBy(now time.Duration, due []*exchange) []*exchange {
+// dueBy appends the streams whose keep-alive is due, and says when the next may be. It looks at all
+// of a few streams each time, so that those which are owed nothing do not each wake it at a time of their own.
+func (s *supervisor) dueBy(now time.Duration, due []*exchange) (_ []*exchange, next time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	next = now + keepAliveEvery
 	for i, x := range s.exchanges {
-		if s.lookAt[i] > now {
-			continue
+		if s.lookAt[i] <= now || len(s.exchanges) <= fewWaitingStreams {
+			s.lookAt[i] = x.earliestKeepAlive(now)
 		}
-		if s.lookAt[i] = x.earliestKeepAlive(now); s.lookAt[i] <= now {
+		if s.lookAt[i] <= now {
 			due = append(due, x)
+		} else {
+			next = min(next, s.lookAt[i])
 		}
 	}
-	return due
+	return due, next
 }
 
 func (s *supervisor) run(ctx context.Context) {
