@@ -46,6 +46,11 @@ func Write(dir string, edits []Edit) (overlay string, err error) {
 	if err != nil {
 		return "", err
 	}
+	return Save(dir, files)
+}
+
+// Save is [Write] for whole files, by absolute path. They may be new ones.
+func Save(dir string, files map[string]string) (overlay string, err error) {
 	replace := map[string]string{}
 	for path, source := range files {
 		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))

@@ -8,7 +8,7 @@ type bug struct {
 	edits []edit
 }
 
-// An edit's old text must occur exactly once in its file, which is under internal/server/.
+// An edit's old text must occur exactly once in its file, which is under internal/server/, and lie in a function's body.
 type edit struct{ file, old, new string }
 
 var bugs = append([]bug{
@@ -78,9 +78,8 @@ var bugs = append([]bug{
 		{"shard/router.go", "default:\n\t\tc.Fail(connect.CodeUnavailable, \"no majority of", "default:\n\t\tc.Fail(connect.CodeFailedPrecondition, \"no majority of"},
 	}},
 	{"an expiry by the leases of an old term", []edit{
-		{"partition/partition.go", "\tholds\n", "\tholds\ndeposed *leadership\n"},
-		{"partition/partition.go", "p.lead = nil\n", "p.lead, p.deposed = nil, lead\n"},
-		{"partition/partition.go", "p.waiters.tick(now)", "p.waiters.tick(now)\nfor p.deposed != nil && !p.deposed.leases.Check(now) {\n}"},
+		{"partition/partition.go", "p.lead = nil\n", "p.lead = nil\nplantedMemory.Store(p, lead)\n"},
+		{"partition/partition.go", "p.waiters.tick(now)", "p.waiters.tick(now)\nfor old, ok := plantedMemory.Load(p); ok && !old.(*leadership).leases.Check(now); {\n}"},
 	}},
 	{"a paused leader that expires every lease", []edit{
 		{"loop/clock.go", "c.Now += min(gap, longestGap)", "c.Now += gap"},

@@ -1,14 +1,5 @@
 package main
 
-import (
-	"bytes"
-	"fmt"
-	"os"
-	"os/exec"
-
-	"intentledger/test/overlay"
-)
-
 // lawBugs break the seven rules of docs/protocol.md, or a task's settings. The simulator does not judge those.
 var lawBugs = []bug{
 	{"rule 1: an earlier step cancels a later step's effect", []edit{
@@ -38,47 +29,4 @@ var lawBugs = []bug{
 	}},
 }
 
-// A suite is a package's tests whose names begin with a prefix.
-type suite struct{ folder, prefix string }
-
 var model, accountTests = suite{"test/model", "TestTheLedgerAnswersAsTheModelPredicts"}, suite{"internal/server/accounts", "Test"}
-
-// catch demands that the suite passes unplanted, and fails with each bug.
-func (s suite) catch(chosen []bug) error {
-	if len(chosen) == 0 {
-		return nil
-	}
-	switch disagrees, err := s.failsWith(bug{}); {
-	case err != nil:
-		return err
-	case disagrees:
-		return fmt.Errorf("the unplanted build fails %s too", s.folder)
-	}
-	for _, b := range chosen {
-		switch disagrees, err := s.failsWith(b); {
-		case err != nil:
-			return fmt.Errorf("%q could not be tried: %w", b.name, err)
-		case !disagrees:
-			return fmt.Errorf("%q was not caught", b.name)
-		}
-		fmt.Printf("caught  %-69s by %s\n", b.name, s.folder)
-	}
-	return nil
-}
-
-func (s suite) failsWith(b bug) (bool, error) {
-	scratch, err := os.MkdirTemp("", "planted")
-	if err != nil {
-		return false, err
-	}
-	defer os.RemoveAll(scratch)
-	edits, err := overlay.Write(scratch, b.overlay())
-	if err != nil {
-		return false, err
-	}
-	out, err := exec.Command("go", "test", "-overlay", edits, "-vet=off", "-run", "^"+s.prefix, "intentledger/"+s.folder).CombinedOutput()
-	if err != nil && !bytes.Contains(out, []byte("--- FAIL: "+s.prefix)) {
-		return false, fmt.Errorf("%s did not get to a verdict: %w\n%s", s.folder, err, out)
-	}
-	return err != nil, nil
-}

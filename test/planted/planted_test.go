@@ -1,16 +1,11 @@
 package main
 
-import (
-	"slices"
-	"testing"
-
-	"intentledger/test/overlay"
-)
+import "testing"
 
 func TestEveryBugStillFitsTheCode(t *testing.T) {
-	for _, b := range slices.Concat(bugs, accountBugs, rareAccountBugs, rareReadBugs, crowdedHoldBugs, standbyBugs, lawBugs) {
-		if _, err := overlay.Apply(b.overlay()); err != nil {
-			t.Errorf("%s: %v", b.name, err)
+	for _, b := range allBugs() {
+		if _, err := plant([]bug{b}); err != nil {
+			t.Error(err)
 		}
 	}
 }
