@@ -37,3 +37,23 @@ func aModelMayBeHandedOneEffectTwice(tr *trip) {
 	tr.perform(a, tr.mail("welcome", client.Keep))
 	equal(tr, "it is told", tr.perform(a, tr.mail("invoice", client.Keep)).Differs, true)
 }
+
+func aRetryIsDeclinedTheItemThatItsStepChoseAnotherFor(tr *trip) {
+	items := []client.Effect{tr.mail("letter", client.Refuse), tr.mail("text", client.Refuse)}
+	items[0].Call, items[1].Call, items[1].Intent = nil, nil, &client.Intent{Kind: "sms"}
+	batches := 0
+	for range 2 {
+		a := tr.begin(tr.step("mail"))
+		results, err := a.PerformAll(tr.ctx, client.Batch{Effects: items, Call: func(_ context.Context, items []*client.Item) error {
+			batches++
+			items[0].Fail(client.Declined(nil))
+			items[1].Done([]byte("sent"))
+			return nil
+		}})
+		must(tr, err)
+		wantErr(tr, results[0].Err, client.ErrNotPerformed)
+		must(tr, results[1].Err)
+		tr.perform(a, tr.mail("postcard", client.Refuse))
+	}
+	equal(tr, "calls", batches+tr.a.called(), 2)
+}

@@ -3787,6 +3787,7 @@ type ClaimAllRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claims        []*ClaimRequest        `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"` // Their own wait_ms is ignored.
 	WaitMs        uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	ReadsDeclined bool                   `protobuf:"varint,3,opt,name=reads_declined,json=readsDeclined,proto3" json:"reads_declined,omitempty"` // The client reads a member's declined. Otherwise such a member refuses the whole group.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3833,6 +3834,13 @@ func (x *ClaimAllRequest) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *ClaimAllRequest) GetReadsDeclined() bool {
+	if x != nil {
+		return x.ReadsDeclined
+	}
+	return false
 }
 
 type ClaimAllResponse struct {
@@ -4016,7 +4024,10 @@ type ClaimResponse struct {
 	Unread    bool   `protobuf:"varint,10,opt,name=unread,proto3" json:"unread,omitempty"`     // With a grant: it is marked unread, so send nothing until a Mark with read is acknowledged.
 	// With a grant: a search that misses would void it, and its provider takes calls without the token. Unless the call is
 	// sure to carry the token, have a Mark with started acknowledged before its tool runs, and send one with read as it reads the token.
-	Searched      bool `protobuf:"varint,11,opt,name=searched,proto3" json:"searched,omitempty"`
+	Searched bool `protobuf:"varint,11,opt,name=searched,proto3" json:"searched,omitempty"`
+	// Only in a group with reads_declined: this call had no effect in an earlier attempt, which then chose another. claim is
+	// that call's, and VOID. Treat it as declined.
+	Declined      bool `protobuf:"varint,12,opt,name=declined,proto3" json:"declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4124,6 +4135,13 @@ func (x *ClaimResponse) GetUnread() bool {
 func (x *ClaimResponse) GetSearched() bool {
 	if x != nil {
 		return x.Searched
+	}
+	return false
+}
+
+func (x *ClaimResponse) GetDeclined() bool {
+	if x != nil {
+		return x.Declined
 	}
 	return false
 }
@@ -6932,10 +6950,11 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
 	"\arefusal\x18\x03 \x01(\v2\x18.intentledger.v1.RefusalR\arefusal\x126\n" +
 	"\x06answer\x18\x04 \x01(\v2\x1e.intentledger.v1.ClaimResponseR\x06answer\x12\x12\n" +
-	"\x04wave\x18\x05 \x01(\rR\x04wave\"a\n" +
+	"\x04wave\x18\x05 \x01(\rR\x04wave\"\x88\x01\n" +
 	"\x0fClaimAllRequest\x125\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"J\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12%\n" +
+	"\x0ereads_declined\x18\x03 \x01(\bR\rreadsDeclined\"J\n" +
 	"\x10ClaimAllResponse\x126\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1e.intentledger.v1.ClaimResponseR\x06claims\"|\n" +
 	"\x06DryRun\x12\x1c\n" +
@@ -6946,7 +6965,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\fPlannedClaim\x12/\n" +
 	"\x06intent\x18\x01 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\x95\x03\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xb1\x03\n" +
 	"\rClaimResponse\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n" +
@@ -6961,7 +6980,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\brefunded\x18\t \x01(\x03R\brefunded\x12\x16\n" +
 	"\x06unread\x18\n" +
 	" \x01(\bR\x06unread\x12\x1a\n" +
-	"\bsearched\x18\v \x01(\bR\bsearched\"\xbf\x01\n" +
+	"\bsearched\x18\v \x01(\bR\bsearched\x12\x1a\n" +
+	"\bdeclined\x18\f \x01(\bR\bdeclined\"\xbf\x01\n" +
 	"\vMarkRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +

@@ -963,6 +963,7 @@ func (m *ClaimAllRequest) CloneVT() *ClaimAllRequest {
 	}
 	r := new(ClaimAllRequest)
 	r.WaitMs = m.WaitMs
+	r.ReadsDeclined = m.ReadsDeclined
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*ClaimRequest, len(rhs))
 		for k, v := range rhs {
@@ -1067,6 +1068,7 @@ func (m *ClaimResponse) CloneVT() *ClaimResponse {
 	r.Refunded = m.Refunded
 	r.Unread = m.Unread
 	r.Searched = m.Searched
+	r.Declined = m.Declined
 	if rhs := m.Needs; rhs != nil {
 		tmpContainer := make([]*Claim, len(rhs))
 		for k, v := range rhs {
@@ -3448,6 +3450,9 @@ func (this *ClaimAllRequest) EqualVT(that *ClaimAllRequest) bool {
 	if this.WaitMs != that.WaitMs {
 		return false
 	}
+	if this.ReadsDeclined != that.ReadsDeclined {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3612,6 +3617,9 @@ func (this *ClaimResponse) EqualVT(that *ClaimResponse) bool {
 		return false
 	}
 	if this.Searched != that.Searched {
+		return false
+	}
+	if this.Declined != that.Declined {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7858,6 +7866,16 @@ func (m *ClaimAllRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadsDeclined {
+		i--
+		if m.ReadsDeclined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.WaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitMs))
 		i--
@@ -8071,6 +8089,16 @@ func (m *ClaimResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Declined {
+		i--
+		if m.Declined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Searched {
 		i--
@@ -11745,6 +11773,9 @@ func (m *ClaimAllRequest) SizeVT() (n int) {
 	if m.WaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitMs))
 	}
+	if m.ReadsDeclined {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11855,6 +11886,9 @@ func (m *ClaimResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Searched {
+		n += 2
+	}
+	if m.Declined {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -20357,6 +20391,26 @@ func (m *ClaimAllRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsDeclined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsDeclined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21061,6 +21115,26 @@ func (m *ClaimResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Searched = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Declined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -35038,6 +35112,26 @@ func (m *ClaimAllRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsDeclined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsDeclined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -35754,6 +35848,26 @@ func (m *ClaimResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Searched = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Declined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

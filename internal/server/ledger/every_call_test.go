@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,11 +27,32 @@ type move struct {
 	reworded bool  // Each attempt has another request.
 	rollback bool  // It states that.
 	orElse   *move // The call that is made if this one fails.
+
+	members []*move // It is a batch of these.
+
+	card, budget, exclusive bool // The limits that it counts at.
+
+	names   *moveSlot     // Of the effect whose token it gives, in follows or in of.
+	how     v1.Succession // How it follows that effect.
+	looksUp bool          // The token is that of what stands, and not the last one that the attempt has got.
 }
 
 func (m *move) String() string { return m.name }
 
 func (m *move) isDeclined() bool { return strings.HasPrefix(m.what, "no-") }
+
+// mayRelent reports whether a provider or a limit may stop a call at first, and let it pass later.
+func (m *move) mayRelent() bool {
+	return m.isDeclined() || m.card || m.budget || m.exclusive || slices.ContainsFunc(m.members, (*move).mayRelent)
+}
+
+// calls returns a batch's members, or else the move itself.
+func (m *move) calls() []*move {
+	if m.members != nil {
+		return m.members
+	}
+	return []*move{m}
+}
 
 func (m *move) opensSale() bool {
 	return !slices.Contains([]v1.Purpose{v1.Purpose_PURPOSE_CAPTURE, v1.Purpose_PURPOSE_RELEASE, v1.Purpose_PURPOSE_ADD, v1.Purpose_PURPOSE_REFUND}, m.purpose)
@@ -44,8 +66,12 @@ type moveSlot struct {
 	from          int64
 }
 
-// parseMove reads "KIND cancel", "KIND clean-up", or "KIND[:SUBJECT] PURPOSE REQUEST AMOUNT IF_DIFFERS [on-loss]".
+// parseMove reads "KIND cancel", "KIND clean-up", or "KIND[:SUBJECT] PURPOSE REQUEST AMOUNT IF_DIFFERS [OPTION...]", or "batch CALL + CALL".
 func parseMove(line string) *move {
+	if line, isBatch := strings.CutPrefix(line, "batch "); isBatch {
+		members := parseMoves(strings.Split(line, " + ")...)
+		return &move{name: fmt.Sprint(members), kind: members[0].kind, members: members}
+	}
 	w := strings.Fields(line)
 	kind, subject, _ := strings.Cut(w[0], ":")
 	if kind == "room" && subject == "" {
@@ -55,11 +81,20 @@ func parseMove(line string) *move {
 		return &move{name: w[1] + " " + w[0], kind: kind, subject: subject, cancels: true, cleansUp: w[1] == "clean-up"}
 	}
 	m := &move{
-		name: w[2] + when(w[4] != "refuse", "/%s", strings.Join(w[4:], "/")), kind: kind, subject: subject, what: w[2], priced: w[3] == "total", onLoss: len(w) > 5,
+		name: when(subject != "ann" && subject != "", "%s's ", subject) + strings.TrimSuffix(w[2]+"/"+strings.Join(w[4:], "/"), "/refuse"),
+		kind: kind, subject: subject, what: w[2], priced: w[3] == "total",
 		purpose:   v1.Purpose(v1.Purpose_value["PURPOSE_"+strings.ToUpper(w[1])]),
 		ifDiffers: v1.IfDiffers(v1.IfDiffers_value["IF_DIFFERS_"+strings.ToUpper(w[4])]),
 	}
 	m.amount, _ = strconv.ParseInt(w[3], 10, 64)
+	flags := map[string]*bool{"on-loss": &m.onLoss, "card": &m.card, "budget": &m.budget, "exclusive": &m.exclusive, "looked-up": &m.looksUp}
+	for _, option := range w[5:] {
+		if how, subject, names := strings.Cut(option, "="); names {
+			m.names, m.how = &moveSlot{kind: kind, subject: subject}, map[string]v1.Succession{"replaces": v1.Succession_SUCCESSION_REPLACE, "swaps": v1.Succession_SUCCESSION_SWAP}[how]
+		} else {
+			*flags[option] = true
+		}
+	}
 	return m
 }
 
@@ -70,7 +105,12 @@ func parseMoves(lines ...string) (moves []*move) {
 	return moves
 }
 
-// saleMoves are the calls that programs are made of. A new bug in the rules gets a line here, or a failure, before it gets a fix.
+// A menu has the calls that programs are made of. The first books a room, and the second pays for it.
+// A new bug in the rules gets a line in one, or a failure, before it gets a fix.
+type menu []*move
+
+var menus = map[string]menu{"sales": saleMoves, "batches": batchMoves}
+
 var saleMoves = parseMoves(
 	"room book ritz 300 replace",
 	"payment charge visa total replace",
@@ -105,16 +145,37 @@ var saleMoves = parseMoves(
 	"car book no-van 80 refuse",
 )
 
-// pasts are what a finished step has done before: nothing, a room, or a paid room.
-var pasts = [][]*move{nil, saleMoves[:1], saleMoves[:2]}
+var batchMoves = parseMoves(
+	"room book ritz 300 replace",
+	"payment charge visa total replace",
 
-// salePrograms returns every program of so many calls. One cancels only a kind that it has asked for.
-func salePrograms(calls int) (all [][]*move) {
-	if calls == 0 {
+	"room book savoy 450 refuse",
+	"room book savoy 450 swap",
+	"room book no-suite 900 replace",
+	"room add night 100 refuse",
+	"room cancel",
+	"room:bob book inn 210 refuse",
+	"room:bob book lodge 150 replace",
+	"room:bob cancel",
+
+	"batch room book ritz 300 refuse + room:bob book inn 210 refuse",
+	"batch room:bob book inn 210 refuse + room book savoy 450 refuse",
+	"batch room book savoy 450 keep + room:bob book inn 210 keep",
+	"batch room book no-suite 900 refuse + room:bob book inn 210 refuse",
+	"batch room:bob book no-loft 800 keep + room book no-suite 900 keep",
+	"batch room book no-suite 900 refuse",
+)
+
+// pasts are what a finished step has done before: nothing, a room, or a paid room.
+func (calls menu) pasts() [][]*move { return [][]*move{nil, calls[:1], calls[:2]} }
+
+// programs returns every program of so many calls. One cancels only a kind that it has asked for.
+func (calls menu) programs(length int) (all [][]*move) {
+	if length == 0 {
 		return [][]*move{nil}
 	}
-	for _, start := range salePrograms(calls - 1) {
-		for _, m := range saleMoves {
+	for _, start := range calls.programs(length - 1) {
+		for _, m := range calls {
 			if !m.cancels || slices.ContainsFunc(start, func(earlier *move) bool { return earlier.kind == m.kind && !earlier.cancels }) {
 				all = append(all, append(slices.Clip(start), m))
 			}

@@ -41,7 +41,7 @@ func TestExhaustiveLoopMakesEachItemOnce(t *testing.T) {
 			if last.finished() {
 				continue
 			}
-			w.relents = func(*move) bool { return true }
+			w.relents = func() bool { return true }
 			for try := 0; try < triesAfterFailures && !last.finished(); try++ {
 				w.answerChecks()
 				last = (&worker{world: w, strict: true}).run("s", s.later)

@@ -49,7 +49,7 @@ type tally struct {
 
 // add words only some of the runs, since that costs more than a run does.
 func (t *tally) add(o outcome, w *world) {
-	if t.runs[o]++; o.class != right && (t.runs[o] < 20 || t.runs[o]%100 == 0) {
+	if t.runs[o]++; o.class != right && (t.runs[o] < 20**everyShown || t.runs[o]%100 == 0) {
 		t.shown[o] = append(t.shown[o], w.transcript())
 	}
 }

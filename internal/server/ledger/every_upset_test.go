@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -10,12 +11,33 @@ import (
 
 // In these parts of the exhaustive check, the world changes between a failed attempt and its retry.
 
-// standings is a set of the books with which a run may end.
-type standings [][]standingSale
+// standings are the runs with whose books another may end. They are made only until one has those books.
+type standings iter.Seq[*world]
 
 func (all standings) has(w *world) bool {
 	now := w.standing()
-	return slices.ContainsFunc(all, func(one []standingSale) bool { return slices.Equal(one, now) })
+	for calm := range all {
+		if slices.Equal(calm.standing(), now) {
+			return true
+		}
+	}
+	return false
+}
+
+// remembered keeps the runs that have been made, since most failures of a program end alike.
+func (all standings) remembered() standings {
+	var made []*world
+	return func(yield func(*world) bool) {
+		if slices.ContainsFunc(made, func(w *world) bool { return !yield(w) }) {
+			return
+		}
+		for w := range all {
+			if !yield(w) {
+				made = append(made, w)
+				return
+			}
+		}
+	}
 }
 
 // judgeAmong holds a run that may be refused to the truth, and to some books. Others are safe only if a person is told.
@@ -43,36 +65,53 @@ func withLate(program []*move, mayMove func(*move) bool) [][]*move {
 	return programs
 }
 
-// relentedStandings are the books of the runs with no failure, in which the providers relent for any of the calls.
-func (s story) relentedStandings() (all standings) {
-	for _, program := range withLate(s.program, (*move).isDeclined) {
-		var declined int
-		for at, m := range program {
-			declined |= count(m.isDeclined()) << at
-		}
-		for relenting := range declined + 1 {
-			if relenting&^declined == 0 {
-				a := &worker{world: s.begin()}
-				a.relents = func(*move) bool { return relenting>>a.at&1 != 0 }
-				all = append(all, a.run("s", program).standing())
+// withSplitBatches returns a program, and those in which some of its batches are single calls. A provider may relent for one item.
+func withSplitBatches(program []*move) [][]*move {
+	programs := [][]*move{program}
+	for at, m := range slices.Backward(program) {
+		for _, program := range programs {
+			if len(m.members) > 1 {
+				programs = append(programs, slices.Concat(program[:at], m.members, program[at+1:]))
 			}
 		}
 	}
-	return all
+	return programs
+}
+
+// relentedStandings are the books of the runs with no failure, in which the providers relent for any of the calls.
+func (s story) relentedStandings(yield func(*world) bool) {
+	// A batch may add a room beside one that was paid for and then changed. The charge is then priced on all that stands.
+	hasBatch := slices.ContainsFunc(s.program, func(m *move) bool { return m.members != nil })
+	for _, split := range withSplitBatches(s.program) {
+		for _, program := range withLate(split, func(m *move) bool { return m.mayRelent() || m.priced && hasBatch }) {
+			var declined int
+			for at, m := range program {
+				declined |= count(m.mayRelent()) << at
+			}
+			for relenting := declined; relenting >= 0; relenting-- {
+				if relenting&^declined == 0 {
+					a := &worker{world: s.begin()}
+					if a.relents = func() bool { return relenting>>a.at&1 != 0 }; !yield(a.run("s", program).world) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // The providers now carry out what they declined. The step must end as a run could have in which they relented for some of its calls.
 func TestExhaustiveRetryAfterAProviderRelentsEndsAsSomeCalmRun(t *testing.T) {
 	eachStory(t, *everyCalls, func(s story, calm *worker, found *tally) {
-		if !slices.ContainsFunc(s.program, (*move).isDeclined) {
+		if !slices.ContainsFunc(s.program, (*move).mayRelent) {
 			return
 		}
-		allowed := s.relentedStandings()
+		allowed := standings(s.relentedStandings).remembered()
 		branches := slices.Contains(calm.told, nothingToCancel) // Its retry may make a call that no run of the same calls has.
 		for _, f := range calm.ways {
 			w := s.begin()
 			s.failAt(w, f)
-			w.relents = func(*move) bool { return true }
+			w.relents = func() bool { return true }
 			_, last := s.retry(w)
 			if o := judgeTruth(last); o.class != right || branches {
 				found.add(o, w)
@@ -83,29 +122,43 @@ func TestExhaustiveRetryAfterAProviderRelentsEndsAsSomeCalmRun(t *testing.T) {
 	})
 }
 
+// standingsBeside are the runs with no failure in which another step makes a call.
+func (s story) standingsBeside(rival []*move, calm *world) standings {
+	return func(yield func(*world) bool) {
+		if !yield(calm) || !yield(s.failAt(s.begin(), failure{}).attempt("rival", rival, failure{}).world) { // The rival may be refused.
+			return
+		}
+		for at := range len(s.program) + 1 {
+			a := &worker{world: s.begin(), heeds: true, between: func(a *worker) {
+				if a.at == at {
+					a.attempt("rival", rival, failure{})
+				}
+			}}
+			if !yield(a.run("s", s.program).world) {
+				return
+			}
+		}
+		var replacing []*move // A half-done replacement may have freed the slot for it.
+		for i, m := range rival[0].calls() {
+			replacing = append(replacing, new(*m))
+			replacing[i].ifDiffers = v1.IfDiffers_IF_DIFFERS_REPLACE
+		}
+		for _, first := range [][]*move{rival, replacing} {
+			for _, program := range withLate(s.program, func(m *move) bool { return m.priced }) { // It may have changed their needs.
+				if !yield(s.begin().attempt("rival", first, failure{}).attempt("s", program, failure{}).world) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Another step makes any one call, and finishes. The step must end as a run could have in which that call came before, between or after its own.
 // The programs have one call fewer than in the other tests.
 func TestExhaustiveRetryAfterARivalEndsAsSomeCalmRun(t *testing.T) {
 	eachStory(t, *everyCalls-1, func(s story, calm *worker, found *tally) {
-		for _, rival := range salePrograms(1) {
-			var allowed standings
-			for at := range len(s.program) + 1 {
-				a := &worker{world: s.begin(), heeds: true, between: func(a *worker) {
-					if a.at == at {
-						a.attempt("rival", rival, failure{})
-					}
-				}}
-				allowed = append(allowed, a.run("s", s.program).standing())
-			}
-			replacing := *rival[0] // A half-done replacement may have freed the slot for it.
-			replacing.ifDiffers = v1.IfDiffers_IF_DIFFERS_REPLACE
-			for _, first := range []*move{rival[0], &replacing} {
-				for _, program := range withLate(s.program, func(m *move) bool { return m.priced }) { // It may have changed their needs.
-					allowed = append(allowed, s.begin().attempt("rival", []*move{first}, failure{}).attempt("s", program, failure{}).standing())
-				}
-			}
-			rivalLast := s.failAt(s.begin(), failure{}).attempt("rival", rival, failure{})
-			allowed = append(allowed, rivalLast.standing(), calm.standing()) // The rival may be refused.
+		for _, rival := range s.menu.programs(1) {
+			allowed := s.standingsBeside(rival, calm.world).remembered()
 			for _, f := range calm.ways {
 				w := s.begin()
 				s.failAt(w, f)
@@ -178,7 +231,7 @@ func TestExhaustiveRetryAfterARollbackStartsAnewOrIsToldToStateIt(t *testing.T) 
 					} else {
 						w.attempt("s", program, failure{len(program), raises})
 					}
-					w.relents = func(*move) bool { return true }
+					w.relents = func() bool { return true }
 					found.add(s.judgeAfterRollback(w, stated, n+1 == len(undoing)), w)
 				}
 			}
@@ -210,7 +263,7 @@ func (s story) judgeAfterRollback(w *world, stated, isWhole bool) outcome {
 	switch {
 	case o.class != right && o.class != safe:
 		return o
-	case o.class == right && len(retries) == 1 && stated && isWhole && s.past == nil && !s.relentedStandings().has(w):
+	case o.class == right && len(retries) == 1 && stated && isWhole && s.past == nil && !standings(s.relentedStandings).has(w):
 		return w.wrong("no run without a failure leaves these sales and sums")
 	case o.class == right && len(retries) == 1:
 		return o

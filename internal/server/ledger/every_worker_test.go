@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -21,6 +22,7 @@ const (
 	diesMakingWay ending = "dies once its replacement has cancelled the old effect"
 	diesUnsent    ending = "dies before its provider hears of the call"
 	diesUnheard   ending = "dies before the ledger hears that the provider has acted"
+	diesHalfHeard ending = "dies once the ledger has heard of one item"
 
 	givesUp  ending = "gives up" // It has met a refusal that no program catches.
 	finishes ending = "finishes"
@@ -39,7 +41,7 @@ func (a answer) String() string {
 	return a.word + when(a.what != "", " %s", a.what) + when(a.amount != 0, " %d", a.amount)
 }
 
-// A worker runs one attempt as an SDK would. Its program catches declines and the refusals DIFFERS, CONFLICT and UNMET, and goes on.
+// A worker runs one attempt as an SDK would. Its program catches declines and the refusals DIFFERS, CONFLICT, UNMET and OVER_BUDGET, and goes on.
 type worker struct {
 	*world
 	ref     *v1.Attempt
@@ -135,16 +137,16 @@ func (a *worker) end() {
 }
 
 func (a *worker) perform(m *move) {
-	var told answer
+	var told []answer
 	if m.cancels {
-		told = a.cancel(m)
+		told = []answer{a.cancel(m)}
 	} else {
 		told = a.call(m)
 	}
 	if a.log = append(a.log, logLine{m, told}); a.ended != "" {
 		return
 	}
-	if a.told = append(a.told, told); m.orElse != nil && told.word != "got" {
+	if a.told = append(a.told, told...); m.orElse != nil && told[0].word != "got" {
 		a.perform(m.orElse)
 	}
 }
@@ -169,36 +171,76 @@ func (a *worker) cancel(m *move) answer {
 	return answer{word: "cancelled"}
 }
 
-func (a *worker) call(m *move) answer {
-	r := a.requestFor(m)
-	result := a.claim(m, r)
+// call makes a call or a batch, and returns what it was told of each item.
+func (a *worker) call(m *move) (told []answer) {
+	items := m.calls()
+	requests := make([]*v1.ClaimRequest, len(items))
+	for i, item := range items {
+		a.setBudget(item)
+		requests[i] = a.requestFor(item)
+	}
+	result := a.claim(m, requests)
 	if a.ended != "" {
-		return answer{}
+		return nil
 	}
 	if result.GetError() != nil {
-		return a.refused(m, result)
+		for _, item := range items {
+			told = append(told, a.refused(item, result))
+		}
+		return told
 	}
-	got := result.GetClaim()
+	answers := result.GetClaimAll().GetClaims()
+	if m.members == nil {
+		answers = []*v1.ClaimResponse{result.GetClaim()}
+	}
+	if slices.ContainsFunc(answers, (*v1.ClaimResponse).GetGranted) {
+		if a.send(items, answers); a.ended != "" {
+			return nil
+		}
+	}
+	for i, item := range items {
+		told = append(told, a.conclude(item, requests[i], answers[i]))
+	}
+	return told
+}
+
+// send has the provider act on the items that are granted, and tells the ledger.
+func (a *worker) send(items []*move, answers []*v1.ClaimResponse) {
+	if a.failsHere(diesUnsent) {
+		return
+	}
+	var reports []any
+	acted := false
+	for i, got := range answers {
+		switch {
+		case !got.Granted:
+		case a.declines(items[i]):
+			reports = append(reports, &v1.FailRequest{Attempt: a.ref, Token: got.Claim.Token, Declined: true})
+		default:
+			a.carryOut(a.ref.Step, items[i], got.Claim)
+			reports, acted = append(reports, &v1.CommitRequest{Attempt: a.ref, Token: got.Claim.Token}), true
+		}
+	}
+	for i, report := range reports {
+		if i == 0 && acted && a.failsHere(diesUnheard) || i == 1 && a.failsHere(diesHalfHeard) {
+			return
+		}
+		a.ask(report)
+	}
+}
+
+func (a *worker) conclude(m *move, r *v1.ClaimRequest, got *v1.ClaimResponse) answer {
 	c := got.Claim
 	switch {
-	case !got.Granted:
-		if !got.Differs && string(c.Request) != string(r.Request) && m.purpose != v1.Purpose_PURPOSE_RELEASE {
-			a.lie = cmp.Or(a.lie, "a call is handed another's effect")
-		}
-	case a.failsHere(diesUnsent):
-		return answer{}
-	case a.declines(m):
-		if got.Cancelled != nil {
-			a.forget(m)
-		}
-		a.ask(&v1.FailRequest{Attempt: a.ref, Token: c.Token, Declined: true})
+	case got.Declined || got.Granted && a.declines(m):
+		a.forgetCancelled(got.Cancelled)
 		a.failed(m)
 		return answer{word: "declined"}
-	default:
-		if a.carryOut(a.ref.Step, m, c); a.failsHere(diesUnheard) {
-			return answer{}
-		}
-		a.ask(&v1.CommitRequest{Attempt: a.ref, Token: c.Token})
+	case !got.Granted && !got.Differs && string(c.Request) != string(r.Request) && m.purpose != v1.Purpose_PURPOSE_RELEASE:
+		a.lie = cmp.Or(a.lie, "a call is handed another's effect")
+	}
+	if base := a.made[r.Follows.GetToken()]; base != nil && base.slot() != m.slot() && !got.Differs {
+		a.forget(base.move)
 	}
 	if a.believe(m, got); got.Differs {
 		a.failed(m, c)
@@ -225,16 +267,48 @@ func (a *worker) requestFor(m *move) *v1.ClaimRequest {
 	if m.priced {
 		r.Needs = []*v1.Need{{Intent: &v1.Intent{Kind: "room"}}}
 	}
+	if r.Budget, r.Exclusive = when(m.budget, "trip"), m.exclusive; m.card {
+		r.Accounts = []string{"card"}
+	}
+	if token := a.tokenFor(m); !m.opensSale() {
+		r.Terms.Of = token
+	} else if token != "" {
+		r.Follows = &v1.Follows{Token: token, How: m.how}
+	}
 	if m.reworded {
 		r.Request = strconv.AppendUint(r.Request, a.ref.Epoch, 10)
 	}
 	return r
 }
 
+// tokenFor is empty if a call names no effect, or finds none to name.
+func (a *worker) tokenFor(m *move) string {
+	switch {
+	case m.names == nil:
+		return ""
+	case !m.looksUp:
+		return cmp.Or(a.lastGot[*m.names], a.given[*m.names])
+	}
+	for _, sale := range a.sales {
+		if sale.stands && sale.slot() == *m.names {
+			return sale.token
+		}
+	}
+	return ""
+}
+
 // claim prices a call, and asks again for as long as an SDK would.
-func (a *worker) claim(m *move, r *v1.ClaimRequest) (result *v1.Result) {
+func (a *worker) claim(m *move, requests []*v1.ClaimRequest) (result *v1.Result) {
+	r := requests[0]
 	send := func() *v1.Result {
-		r.Seq = a.nextSeq()
+		for _, r := range requests {
+			if r.Seq, r.Seen = a.nextSeq(), a.seen; r.Follows != nil {
+				r.Follows.Seq = r.Seq
+			}
+		}
+		if m.members != nil {
+			return a.ask((&v1.ClaimAllRequest{Claims: requests, ReadsDeclined: true}).CloneVT())
+		}
 		return a.ask(r.CloneVT())
 	}
 	for range 3 {
@@ -272,16 +346,15 @@ func (a *worker) price(r *v1.ClaimRequest) *v1.Result {
 
 func (a *worker) refused(m *move, result *v1.Result) answer {
 	refusal, reason := result.GetError().GetRefusal(), verdict(result)
-	if a.refusals = append(a.refusals, result.GetError()); refusal.GetCancelled() != nil {
-		a.forget(m)
-	}
+	a.refusals = append(a.refusals, result.GetError())
+	a.forgetCancelled(refusal.GetCancelled())
 	a.failed(m, refusal.GetClaims()...)
 	switch {
 	case refusal.GetDeclined():
 		return answer{word: "declined"}
 	case refusal == nil:
 		reason, a.ended = result.GetError().Message, givesUp
-	case reason != "DIFFERS" && reason != "CONFLICT" && reason != "UNMET" && (reason != "DRIFT" || !a.strict):
+	case !slices.Contains([]string{"DIFFERS", "CONFLICT", "UNMET", "OVER_BUDGET"}, reason) && (reason != "DRIFT" || !a.strict):
 		a.ended = givesUp
 	}
 	return answer{word: reason}
@@ -309,6 +382,13 @@ func (a *worker) record(success *v1.CallOutcome) {
 func (a *worker) forget(m *move) {
 	delete(a.believes, m.slot())
 	delete(a.added, m.slot())
+}
+
+// forgetCancelled takes the effect that was cancelled to make room for a call, or nil.
+func (a *worker) forgetCancelled(c *v1.Claim) {
+	if c != nil {
+		a.forget(a.made[c.Token].move)
+	}
 }
 
 func (a *worker) believe(m *move, got *v1.ClaimResponse) {

@@ -20,7 +20,7 @@ func TestALoopOfThousandsWithHundredsOfDeclinesFinishes(t *testing.T) {
 		if len(first.refusals) != 1 || !strings.HasPrefix(first.refusals[0].Message, "UNMET") {
 			t.Fatalf("%+v: the first Finish is refused with %v", style, first.refusals)
 		}
-		w.relents = func(*move) bool { return true }
+		w.relents = func() bool { return true }
 		if retry := (&worker{world: w, strict: true}).run("s", list); !retry.finished() || len(w.sales) != items {
 			t.Fatalf("%+v: the retry %s with %d items made, after %v", style, retry.ended, len(w.sales), retry.refusals)
 		}

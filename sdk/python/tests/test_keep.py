@@ -47,6 +47,17 @@ def test_a_batch_refuses_only_the_item_that_would_be_dropped(ledger, task, hotel
     assert [type(end) for end in ends] == [il.Differs, il.Performed]
 
 
+def test_a_retry_is_declined_the_item_that_its_step_chose_another_for(ledger, task, hotel, send):
+    items = [il.Item(MAIL, request="letter"), il.Item(il.Intent("sms"), request="text")]
+    for _ in range(2):
+        attempt = ledger.begin(task, "notify", takeover=True)
+        ends = attempt.perform_all(items, lambda g: [il.Declined("no"), hotel.book(g[1])], provider=hotel.provider)
+        assert [type(end) for end in ends] == [il.NotPerformed, il.Performed]
+        send(attempt, "postcard")
+    attempt.finish()
+    assert hotel.standing() == ["a room", "postcard"]
+
+
 def test_a_resumed_graph_drops_no_call_after_one_that_it_made_before_its_pause(ledger, task, hotel, send):
     def mailing(text):
         return lambda _: {"messages": [("ai", send(il.Attempt.current(), text))]}

@@ -28,6 +28,8 @@ export interface Answer {
   slot: Slot;
   granted: boolean;
   differs: boolean;
+  /** Of a batch's item: an earlier attempt was declined it, and then chose another. */
+  declined: boolean;
   needsToken: boolean;
   /** The ledger voids the claim unless it is told that the token has been read. */
   unread: boolean;
@@ -162,11 +164,11 @@ export class Claimer {
     }
   }
 
-  #answerOf({ granted, differs, needsToken, unread, searched, claim, needs, amendedTo, advice }: ClaimResponse, slot: Slot): Answer {
+  #answerOf({ granted, differs, declined, needsToken, unread, searched, claim, needs, amendedTo, advice }: ClaimResponse, slot: Slot): Answer {
     const { codec } = this.life.bridge;
     const payloads = { request: slot.request ?? new Uint8Array(), amended: claim?.amended ?? [] };
     const read = (wire?: WireClaim) => claimOf(codec, wire);
-    return { slot, granted, differs, needsToken, unread, searched, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo) };
+    return { slot, granted, differs, declined, needsToken, unread, searched, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo) };
   }
 
   /**
@@ -198,7 +200,7 @@ export class Claimer {
     const common = { attempt: this.life.ref, strict: true, seq, raisesSeq: true, standsAlone: this.life.standsAlone, workerTimeMs: BigInt(Math.floor(Date.now())) };
     const claims = members.map((member) => ({ ...member, ...common, follows: member.follows && { ...member.follows, seq } }));
     if (grouped) {
-      const answer = await this.life.send("claimAll", { claims, waitMs }, signal);
+      const answer = await this.life.send("claimAll", { claims, waitMs, readsDeclined: true }, signal);
       return answer instanceof LedgerError ? answer : answer.claims;
     }
     const answer = await this.life.send("claim", { ...claims[0], waitMs }, signal);

@@ -76,6 +76,19 @@ test("a retry's effect is kept for only one of its calls, in whichever order the
   }
 });
 
+test("a retry is declined the item that its step chose another for", async () => {
+  const { hotel, step, stay } = await trip();
+  const effects = [{ intent: stay.intent, request: "suite" }, { intent: { kind: "car" }, request: "van" }];
+  async function work(attempt: Attempt) {
+    const items = await attempt.performAll({ provider: hotel, effects, call: (grants) => Promise.all(grants.map(async (grant) => (grant.index === 0 ? new Declined("full") : hotel.book(grant)))) });
+    assert.deepEqual(items.map((item) => (item.status === "rejected" ? (item.reason as LedgerError).code : "made")), ["not_performed", "made"]);
+    await attempt.perform(stay);
+  }
+  await assert.rejects(ledger.run(step, (attempt) => work(attempt).then(crash)), /crash/);
+  await ledger.run(step, work);
+  assert.equal(hotel.calls, 2);
+});
+
 test("a retry books again what its step rolled back", async () => {
   const { hotel, step, stay } = await trip();
   const work = (pay: (grant: Grant) => Promise<string>) => async (attempt: Attempt) => {
