@@ -145,7 +145,7 @@ type setup struct {
 func start(t testing.TB, s setup) *fixture {
 	f := &fixture{t: t, fake: &fakeHost{answer: s.answer, freshness: s.freshness, replaced: make(chan string), held: map[*node.Call]bool{}}}
 	f.fake.directory.Store(&wire.Directory{})
-	f.fake.sockets = must(socket.NewSet(socket.Pace{CheckEvery: time.Millisecond}))
+	f.fake.sockets = must(socket.NewSet(socket.Pace{}))
 	t.Cleanup(f.fake.sockets.Close)
 	config, l := Config{Host: f.fake, Log: slog.New(slog.DiscardHandler)}, limitsFor(4<<30, 1<<20)
 	if s.limits != nil {

@@ -117,7 +117,7 @@ func Start(c Config) (*Host, error) {
 
 func (h *Host) openSockets() error {
 	for range h.config.Shards {
-		set, err := socket.NewSet(socket.Pace{CheckEvery: node.TickEvery, Gather: clientsGatherFor})
+		set, err := socket.NewSet(socket.Pace{Gather: clientsGatherFor})
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 func TestABusyShardLeavesItsClientsBeforeItsPeers(t *testing.T) {
-	clients, err := socket.NewSet(socket.Pace{CheckEvery: time.Second})
+	clients, err := socket.NewSet(socket.Pace{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -48,7 +48,7 @@ func watched(t *testing.T) (*Set, *Conn, net.Conn, recorder) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	remote := must(net.Dial("tcp", listener.Addr().String()))
-	set, conn, r := must(NewSet(Pace{CheckEvery: time.Millisecond})), New(must(listener.Accept())), recorder{make(chan string, 100), make(chan error, 1)}
+	set, conn, r := must(NewSet(Pace{})), New(must(listener.Accept())), recorder{make(chan string, 100), make(chan error, 1)}
 	t.Cleanup(func() {
 		remote.Close()
 		set.Close()
@@ -63,6 +63,7 @@ func TestASetGoesOnWhenItsLoopIsStuck(t *testing.T) {
 	set, _, remote, r := watched(t)
 	loop := must(NewSleeper())
 	defer loop.Close()
+	set.CheckOften(true)
 	for range 3 {
 		set.Attend(loop)
 		must(remote.Write([]byte("ping")))

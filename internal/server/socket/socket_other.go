@@ -51,6 +51,8 @@ func (s *Set) Owes() bool          { return false }
 func (s *Set) Flush(int)           {}
 func (s *Set) Attend(*Sleeper)     {}
 func (s *Set) Leave()              {}
+func (s *Set) Check()              {}
+func (s *Set) CheckOften(bool)     {}
 func (s *Set) Close()              {}
 
 type Sleeper struct{ woken chan struct{} }

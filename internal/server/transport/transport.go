@@ -82,9 +82,6 @@ const (
 	// stuckTimeout is how long sent bytes may go unacknowledged. A peer behind a partition sends no
 	// reset, and TCP's own backoff would leave the connection silent long after it healed.
 	stuckTimeout = 2 * time.Second
-	// checkReaderEvery bounds the wait of a ping behind a shard's long pass. Peers wait three times their worst
-	// recent round trip before they suspect a node, but at least 30 ms, so this much slows no takeover.
-	checkReaderEvery = 4 * time.Millisecond
 	// drainTimeout is how long Close waits for queued envelopes to leave.
 	drainTimeout = 200 * time.Millisecond
 )
@@ -124,7 +121,7 @@ func listen(c Config, l limits) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
-	sockets, err := socket.NewSet(socket.Pace{CheckEvery: checkReaderEvery})
+	sockets, err := socket.NewSet(socket.Pace{})
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
