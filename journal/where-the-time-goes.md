@@ -1,11 +1,118 @@
 # Where the time goes at full size
 
+The brief's fleet runs on 300 nodes with clean audits. Its median wait is twice the floor's, and its p99 is four times.
+The nodes mostly wait. The median is set by a third hop in each write, and the p99 by a few starved machines that keep their leaders.
+
 ## The question for many machines
 
-The brief has 300 nodes, 2,000 workers and 6,000 effects a second, and loses one rack of eight. No build since 0.3.0 has carried that load.
+The brief has 300 nodes, 2,000 workers and 6,000 effects a second, and loses one rack of eight. No build since 0.3.0 had carried that load.
 On one machine of 32 cores, [300 idle nodes take 19 cores](more-nodes.md#through-a-racks-loss), so their waits say nothing.
 
 With two cores for each node, how far is each phase from the least that the machines allow? Do the nodes compute, send, sync or wait, and why are the last ones last?
 At what load does the cluster shed work, and what does a very busy task do to its neighbours?
 
-That needs 600 cores for the nodes. We use 100 machines of seven cores, with three nodes each and a core for the network, and 20 machines of six for the generators.
+## Method
+
+There were 100 virtual machines of seven cores (AMD EPYC), each with three nodes pinned to two cores apiece. Twenty more, of six cores, held 100 workers each. The nodes had TLS and default settings.
+The network is a tunnel in user space, with a round trip of 2.4 ms, so a packet costs more than on real hardware. Hosts withhold CPU from some guests, at times half of it. Each table is one run.
+
+The load is `fleet-secure.json`, for 285 s. At 90 s, 39 nodes on 13 machines are frozen for 150 s, which outlasts the two minutes after which their replicas are rebuilt. In the same moment about 820 workers fall silent.
+
+`bench/machines.sh` runs all this. Its sampler reads `/proc` and the nodes' metrics each second, and times UDP round trips between the machines. `bench/machines/table.py` makes the figures, and `causes.py` divides the CPU profiles of 25 nodes.
+The phases' times come from the nodes' logs. The machines' clocks differed by up to 94 ms, and are corrected by those round trips.
+
+The *floor* is a small program that passes the ledger's messages and syncs a log, with no rules, renewals, reads or TLS. It ran on the same machines, three times for 5 s, at 6,000 effects a second, with four writes in each.
+The fleet's effects make 3.5 on average: Begin, Claim, a Mark for half of them, and a Commit that carries the Finish. So the floor's median is about an eighth too high.
+
+## The first table, at 779eb11f
+
+The run carried 6,026 effects a second, with 41,218 live attempts. The audit of 1.6 million effects was clean, and no healthy attempt was fenced.
+The generators were not the limit: each used under one core of six, and 99% of trips began within 2.5 ms of their time.
+
+| Phase | The limit, and how it was counted | Half | 90% | The last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Start: 300 nodes listen | 0.3 s, as on one quiet machine | 0.3 s | 0.9 s | 3.4 s | Slower machines, whose hosts withheld most of their cores |
+| Founding: 1,201 groups have leaders | 1.1 s, as for 4 nodes | 19.6 s | 19.7 s | 20.3 s | All waited for one machine. Each node greeted all 300 of its `--join` addresses ten times a second, and that machine's packets were over 2 s late for 18 s. |
+| Workers connect, by generator | 0.1 s: 100 handshakes of four round trips, three at a time | 0.7 s | 1.5 s | 1.6 s | Not traced. This includes the generator's own start. |
+| Workers dial leaders | None: it should end | | | Never | Workers made about 450 new connections a second to the end. Each 100 had 420 sockets at first, and 3,700 at last. |
+| Failover: 162 partitions have new leaders | 0.09 s: 80 ms of silence, and two round trips with syncs | 0.22 s | 0.34 s | 0.47 s | The successor's machine was starved of 1.8 cores. Suspicion took 0.10, 0.18 and 0.26 s. The votes then met full links: 1% of round trips took 290 ms in that second. |
+| 5,066 orphaned claims are resolved | 6 s: a lease of 5 s less a third on average, and a check of 2 s | 6.4 s | 7.4 s | 9.4 s for 99% | More work: a lookup provider's claim waits out late calls. One was parked, since no check could decide it. |
+| Rebuild: 469 replicas, from the 120th second | Under 0.1 s: a few MB for each node | 2 s | 2 s | 4.8 s | All copies began together. The last went to machines that were starved of up to 1.5 cores. |
+| Return: 467 replicas are back | The same | 4.5 s | 6.5 s | 9.6 s | A starved machine again. The returning rack takes all the copies. |
+| Return: 300 leaders have moved | Paced on purpose | 10.6 s | 11.5 s | 16.2 s | A slow machine handed its leaders on again. |
+
+| New work's wait, ms | p50 | p99 | p99.9 | The worst second's p99 |
+| --- | --- | --- | --- | --- |
+| The floor, straight to leaders | 19 | 39 to 56 | | |
+| The floor, through homes | 28 | 67 to 235 | | |
+| The 30 s before the loss | 32 | **186** | 365 | 276 |
+| Those 45 seconds of the run in which 99% of round trips took under 12 ms | 32 | 80 | 127 | |
+| The 30 s after the loss | 36 | **305** | 549 | 573 |
+| The rebuild's 30 s | 33 | 133 | 930 | **1,130** |
+| The 30 s after the return | 33 | 110 | 219 | 227 |
+
+A typical write takes 9.8 ms. That is a Commit's mean of 7.4 ms at the first node that it reaches, and a round trip from the worker.
+
+| A write's time | ms | How we know |
+| --- | --- | --- |
+| Worker to home and back | 2.4 | UDP round trips |
+| Home to leader and back | 2.4 | The same. Each worker had connections to only 2 to 5% of the nodes. |
+| Leader to follower and back | 2.4 | The same |
+| The follower's sync | 0.9 | `log_sync_seconds` |
+| Wake-ups, the rules, and the slow machines' share of the mean | 1.7 | The rest |
+
+| A node, of its two cores | Calm: median, 90% | After the loss | In the rebuild | After the return |
+| --- | --- | --- | --- | --- |
+| Computing, in user code | 9%, 12% | 10%, 12% | 10%, 13% | 12%, 14% |
+| In the kernel: sending, receiving, sleeping and waking | 7%, 8% | 8%, 8% | 8%, 9% | 8%, 10% |
+| Waiting for requests and for peers | 83%, 80% | 83%, 79% | 82%, 78% | 81%, 76% |
+| Meanwhile, the time that a sync is out | 16%, 29% | 17%, 29% | 18%, 27% | 18%, 29% |
+| Meanwhile, threads that wait for a core | 0.17, 0.27 | 0.19, 0.29 | 0.21, 0.28 | 0.23, 0.36 |
+| Apart: the tunnel's cores, on a machine of three nodes | 0.38, 0.42 | 0.42, 0.49 | 0.42, 0.49 | 0.42, 0.49 |
+| Apart: the cores that its host withheld (and the most) | 0.16, 1.1 (4.1) | 0.16, 1.0 (3.5) | 0.16, 0.9 (2.8) | 0.20, 1.0 (2.2) |
+
+An effect costs the nodes 16.7 ms of CPU, since each carries only 20 a second and nothing shares a packet or a sync. An idle node uses 0.11 of a core, and has 1,150 MiB resident.
+
+| A node's CPU, by cause | Calm | At 80,000 effects/s |
+| --- | --- | --- |
+| Sleeping and waking | 25% | 9% |
+| Decoding, routing and Raft | 21% | 24% |
+| The disk | 12% | 8% |
+| Timers and meters, which walk all peers | 11% | 6% |
+| Sending | 10% | 10% |
+| Receiving | 8% | 7% |
+| Judging, which is the ledger's own work | 4% | 7% |
+| TLS handshakes | 1% | 11% |
+| The sampler's scrapes, and the rest | 9% | 18% |
+
+### What it says
+
+- **The tail is a few slow machines.** Three to five of the 100 lost one to three cores to their hosts, and their round trips took 15 to 170 ms. They handed their leaders away, and were given them back after 5 or 20 s.
+  There were 282 elections in the first 90 s. One such machine led 12 partitions, then none, and took 16 in the failover. Another lost 1.5 cores throughout, and never gave up a leader.
+- **The rebuild hurt more than the loss.** All 469 copies began within two seconds, and nodes suspected each other 421 times. At the return, nodes opened 22,450 connections to each other in one second.
+- **The median is a matter of hops.** The ledger is within 15% of the floor that goes through homes. Only a direct way to the leader can gain more.
+- The p99 after the loss is 1.6 times that before it, which meets the goal of two. It would miss it against the 80 ms of quiet seconds.
+
+### Past the brief
+
+These ran on the same cluster, from 2,000 new workers. All audits were clean, and no healthy attempt was fenced.
+
+| Load | Carried | p50, p99, ms | A node's cores | Round trip: p50, p99 | The generators' p99 lateness |
+| --- | --- | --- | --- | --- | --- |
+| `hot-neighbours.json`: 20 tasks at 1,500 effects/s each, and 6,000 of trips | 36,000 | 35, 81; the trips 35, 115 | 0.35; the busiest 1.1 | 2.3, 11 | 1.4 |
+| `throughput.json` at 20,000 | 19,900 | 44, 168 | 0.49 | 2.9, 19 | 1.4 |
+| At 40,000 | 39,500 | 71, 202 | 0.63 | 4.8, 22 | 4.5 |
+| At 80,000 | 73,500 | 234, 639 | 0.77 | 13, 48 | 77 |
+| At 160,000 | 108,000 | 770, 3,228 | 0.81 | 29, 96 | 281 |
+| At 20,000 again | 79,000 | 733, 4,653 | 0.74 | 14, 156 | 143 |
+
+**Nothing was shed.** The queue was in the network, where no node sees it. And overload made more work: each busy worker dialled every leader, up to 17,000 sockets for 100 workers, and slow attempts sent 36,000 renewals a second.
+Waits stayed over a second for 8 s after the load had fallen.
+
+From 80,000 on, 14 of the 20 generators ran late, so those rows are not the ledger's alone. That was partly `wayfarer`'s fault.
+It divided a machine's memory among all the run's generators, even those on other machines, and so collected its garbage every 2 s.
+
+## The question for thirty machines
+
+Does one cluster of 30 carry what ten clusters of 3 do on the same machines, and what does it spend that they do not? How does the fleet on 30 compare with the floor, through a rack's loss and return?
+One machine cannot say, since 30 nodes of two cores need 60, and share one disk there. We use 30 machines of three cores, and 20 of six for the generators.

@@ -57,6 +57,9 @@ class Machine:
             total.update(sample["changes"])
         return total
 
+    def value(self, name: str, at: float) -> int:
+        return sum(sample["changes"].get(name, 0) for sample in self.between(0, at))
+
     def series(self, name: str) -> Iterator[tuple[float, int]]:
         value = 0
         for sample in self.samples:

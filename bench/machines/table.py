@@ -97,7 +97,10 @@ class Window:
         def each_effect(*names: str) -> float:
             return sum(self.totals[name] for name in names) / max(self.effects, 1)
 
-        calls = Counter({name.split(" ", 1)[1]: n for name, n in self.totals.items() if name.startswith("operations_total")})
+        def commonest(metric: str) -> str:
+            counts = Counter({name.split(" ", 1)[1]: n for name, n in self.totals.items() if name.startswith(metric)})
+            return "; ".join(f"{labels} {n / self.length:,.0f}" for labels, n in counts.most_common(9))
+
         said = Counter(line.message for m in self.servers for line in m.log if self.span[0] <= line.at < self.span[1])
         servers, generators = self.servers, self.generators
         return {
@@ -127,7 +130,9 @@ class Window:
             "Its machine's idle cores": self.of_machines(generators, "machine/idle_ms".__eq__, 1000),
             "The nodes' CPU for an effect, µs": 1000 * each_effect("user_ms", "system_ms"),
             "Their reads and writes for an effect": (each_effect("reads"), each_effect("writes")),
-            "Calls/s": "; ".join(f"{name} {n / self.length:,.0f}" for name, n in calls.most_common(9)),
+            "Calls/s": commonest("operations_total"),
+            "Messages between nodes/s": commonest("peer_messages_total"),
+            "A node's open files": spread(m.value(f"{node}/files", self.span[1]) for m in servers for node in m.nodes),
             "Requests shed": self.totals["attempts_shed_total"],
             "Elections won": said["leading"],
             "The nodes said": "; ".join(f"{message[:32]} {n}" for message, n in said.most_common(7) if "leading" not in message),
@@ -236,6 +241,7 @@ class Run:
                     print(f"- {key}: {show(tails(waits(reports, [f'events.{i}.{key}'])))}")
             else:
                 print(f"- the longest that probes found a partition not serving: {max(e.get('serving_again_ms', 0) for e in events)} ms")
+                print(f"- the longest probe was sent {max(e.get('longest_probe_s', 0) for e in events)} s after the event")
 
     def floors(self) -> None:
         runs = defaultdict(list)

@@ -62,7 +62,8 @@ func newProber(ctx context.Context, o client.Options) (*prober, error) {
 // A watch is the probes of one event. Its service is complete once the prober's running is.
 type watch struct {
 	*prober
-	ctx context.Context
+	ctx   context.Context
+	began time.Time
 
 	mu      sync.Mutex
 	service report.Service
@@ -70,7 +71,7 @@ type watch struct {
 
 // watch probes after an event that began at began, has just struck, and lasts for length.
 func (p *prober) watch(ctx context.Context, began time.Time, length time.Duration) *report.Service {
-	w := &watch{prober: p, ctx: ctx}
+	w := &watch{prober: p, ctx: ctx, began: began}
 	p.running.Go(func() { w.sweep(began) })
 	p.running.Go(func() { w.goRound(length, func(task string) { w.probe(task) }) })
 	return &w.service
@@ -79,7 +80,7 @@ func (p *prober) watch(ctx context.Context, began time.Time, length time.Duratio
 // watchUnannounced is watch for an event that an operator carries out, now or a little later. It takes
 // the first read that is slow for the moment of the event.
 func (p *prober) watchUnannounced(ctx context.Context, length time.Duration) *report.Service {
-	w := &watch{prober: p, ctx: ctx}
+	w := &watch{prober: p, ctx: ctx, began: time.Now()}
 	var sweeping atomic.Bool
 	probe := func(task string) {
 		sent := time.Now()
@@ -87,7 +88,7 @@ func (p *prober) watchUnannounced(ctx context.Context, length time.Duration) *re
 		p.running.Go(func() {
 			defer close(answered)
 			w.probe(task)
-			w.note(&w.service.ServingAgainMs, time.Since(sent))
+			w.noteOutage(time.Since(sent))
 		})
 		select {
 		case <-answered:
@@ -126,9 +127,9 @@ func (w *watch) sweep(struck time.Time) {
 	for _, task := range w.tasks {
 		reads.Go(func() {
 			if !w.probe(task) {
-				w.note(&w.service.ServingAgainMs, report.Forever)
+				w.noteOutage(report.Forever)
 			}
-			w.note(&w.service.ServingAgainMs, time.Since(struck))
+			w.noteOutage(time.Since(struck))
 		})
 	}
 	reads.Wait()
@@ -137,15 +138,17 @@ func (w *watch) sweep(struck time.Time) {
 func (w *watch) probe(task string) (answered bool) {
 	sent := time.Now()
 	err := w.read(w.ctx, task)
+	tookMs := report.In(time.Millisecond, time.Since(sent))
 	w.mu.Lock()
-	w.service.Probes++
-	w.mu.Unlock()
-	w.note(&w.service.LongestProbeMs, time.Since(sent))
+	defer w.mu.Unlock()
+	if w.service.Probes++; tookMs > w.service.LongestProbeMs {
+		w.service.LongestProbeMs, w.service.LongestProbeS = tookMs, report.In(time.Second, sent.Sub(w.began))
+	}
 	return err == nil
 }
 
-func (w *watch) note(longestMs *float64, d time.Duration) {
+func (w *watch) noteOutage(d time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	*longestMs = max(*longestMs, report.In(time.Millisecond, d))
+	w.service.ServingAgainMs = max(w.service.ServingAgainMs, report.In(time.Millisecond, d))
 }

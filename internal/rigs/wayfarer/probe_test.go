@@ -58,6 +58,9 @@ func TestProbesFindTheSlowestPartitionWithFewReads(t *testing.T) {
 				if seen.ServingAgainMs > want || seen.ServingAgainMs < want-report.In(time.Millisecond, 3*probeGap) {
 					t.Errorf("serving again after %v ms, want %v", seen.ServingAgainMs, want)
 				}
+				if struck := map[string]float64{"unannounced": (610 * probeGap).Seconds()}[name]; seen.LongestProbeS < struck || seen.LongestProbeS > struck+0.2 {
+					t.Errorf("the longest probe was sent after %v s, want just after %v", seen.LongestProbeS, struck)
+				}
 				if most := int((length+probeAfter)/probeGap) + partitions; seen.Probes > most {
 					t.Errorf("%d probes, want at most %d", seen.Probes, most)
 				}

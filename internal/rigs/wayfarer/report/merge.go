@@ -160,5 +160,8 @@ func (e *Event) add(s *Event) {
 		e.Service = new(Service)
 	}
 	e.Probes += s.Probes
-	e.ServingAgainMs, e.LongestProbeMs = max(e.ServingAgainMs, s.ServingAgainMs), max(e.LongestProbeMs, s.LongestProbeMs)
+	e.ServingAgainMs = max(e.ServingAgainMs, s.ServingAgainMs)
+	if s.LongestProbeMs > e.LongestProbeMs {
+		e.LongestProbeMs, e.LongestProbeS = s.LongestProbeMs, s.LongestProbeS
+	}
 }

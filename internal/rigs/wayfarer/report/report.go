@@ -110,6 +110,7 @@ type Recovery struct {
 type Service struct {
 	ServingAgainMs float64 `json:"serving_again_ms"` // until each had answered a linearizable read sent after the event
 	LongestProbeMs float64 `json:"longest_probe_ms"` // until 10 s after the event's end
+	LongestProbeS  float64 `json:"longest_probe_s"`  // when that was sent, after the event
 	Probes         int     `json:"probes"`           // about 250 a second, so a short stop of one node among hundreds may be missed
 }
 

@@ -99,7 +99,8 @@ func (e *Event) print(out io.Writer) {
 		figure(e.LedgerWaitPrior.P99), figure(e.LedgerWaitNext.P99), figure(e.ProviderWaitPrior.P99), figure(e.ProviderWaitNext.P99))
 	fmt.Fprintf(out, "  the ledger's p99.9: %s, %s ms\n", figure(e.LedgerWaitPrior.P999), figure(e.LedgerWaitNext.P999))
 	if e.Service != nil {
-		fmt.Fprintf(out, "  every partition served within %s ms; the longest of %d probes took %s ms\n", figure(e.ServingAgainMs), e.Probes, figure(e.LongestProbeMs))
+		fmt.Fprintf(out, "  every partition served within %s ms; the longest of %d probes took %s ms, and was sent %s s after the event\n",
+			figure(e.ServingAgainMs), e.Probes, figure(e.LongestProbeMs), figure(e.LongestProbeS))
 	}
 	if e.Connections > 0 {
 		fmt.Fprintf(out, "  %d connections were reset\n", e.Connections)
