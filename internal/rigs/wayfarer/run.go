@@ -91,7 +91,7 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 	}
 	nodes.GrowFileTable(r.w.Workers * filesPerWorker)
 	if c.OwnsCollector {
-		r.collector = newCollector(r.w, max(c.Shard.Of, 1))
+		r.collector = newCollector(r.w, max(c.Shard.Of, 1), c.StartAt)
 	}
 	options, prefix := client.Options{Addrs: c.Addrs}, ""
 	if r.ownsNodes() {
