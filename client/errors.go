@@ -52,6 +52,9 @@ var (
 	ErrDiffers = errors.New("a different effect holds the slot")
 	// ErrWithheld means that a call of a turn was not sent, because another failed.
 	ErrWithheld = errors.New("the call was withheld, since another of its turn failed")
+	// ErrProviderDown means that nothing was sent, because the provider has been failing its calls. Use another,
+	// or end the attempt and retry the step after Error.RetryAfter.
+	ErrProviderDown = errors.New("the provider is down")
 )
 
 // Other failures of a request.
@@ -95,8 +98,8 @@ type Error struct {
 	Claims  []*Claim // The claims in the way.
 	// Standing is what stands now, where the claims in the way are effects that were cancelled.
 	Standing   []*Claim
-	RetryAfter time.Duration
-	Version    uint64 // Of a provider's settings, if SetProvider had another.
+	RetryAfter time.Duration // With ErrProviderDown and ErrOverloaded.
+	Version    uint64        // Of a provider's settings, if SetProvider had another.
 
 	Missing []*Intent   // With Finish's ErrUnmet: what is still to be done.
 	Account *Account    // With ErrOverBudget: the shared account that has no room, if it is not the task's budget.
@@ -108,20 +111,21 @@ type Error struct {
 
 var (
 	reasonErrors = map[v1.Reason]error{
-		v1.Reason_REASON_FENCED:      ErrFenced,
-		v1.Reason_REASON_BUSY:        ErrBusy,
-		v1.Reason_REASON_UNRESOLVED:  ErrUnresolved,
-		v1.Reason_REASON_CONFLICT:    ErrConflict,
-		v1.Reason_REASON_DRIFT:       ErrDrift,
-		v1.Reason_REASON_OVER_BUDGET: ErrOverBudget,
-		v1.Reason_REASON_KEPT:        ErrKept,
-		v1.Reason_REASON_CLOSED:      ErrTaskClosed,
-		v1.Reason_REASON_UNDONE:      ErrUndone,
-		v1.Reason_REASON_UNMET:       ErrUnmet,
-		v1.Reason_REASON_UNFOUNDED:   ErrUnfounded,
-		v1.Reason_REASON_STALE:       ErrStale,
-		v1.Reason_REASON_DIFFERS:     ErrDiffers,
-		v1.Reason_REASON_WITHHELD:    ErrWithheld,
+		v1.Reason_REASON_FENCED:        ErrFenced,
+		v1.Reason_REASON_BUSY:          ErrBusy,
+		v1.Reason_REASON_UNRESOLVED:    ErrUnresolved,
+		v1.Reason_REASON_CONFLICT:      ErrConflict,
+		v1.Reason_REASON_DRIFT:         ErrDrift,
+		v1.Reason_REASON_OVER_BUDGET:   ErrOverBudget,
+		v1.Reason_REASON_KEPT:          ErrKept,
+		v1.Reason_REASON_CLOSED:        ErrTaskClosed,
+		v1.Reason_REASON_UNDONE:        ErrUndone,
+		v1.Reason_REASON_UNMET:         ErrUnmet,
+		v1.Reason_REASON_UNFOUNDED:     ErrUnfounded,
+		v1.Reason_REASON_STALE:         ErrStale,
+		v1.Reason_REASON_DIFFERS:       ErrDiffers,
+		v1.Reason_REASON_WITHHELD:      ErrWithheld,
+		v1.Reason_REASON_PROVIDER_DOWN: ErrProviderDown,
 	}
 	codeErrors = map[connect.Code]error{
 		connect.CodeInvalidArgument:   ErrInvalid,
@@ -143,7 +147,7 @@ var errorNames = []struct {
 	{ErrTaskClosed, "task_closed"}, {ErrUndone, "undone"}, {ErrUnmet, "unmet"}, {ErrUnfounded, "unfounded"},
 	{ErrDiffers, "differs"}, {ErrInvalid, "invalid"}, {ErrNotFound, "not_found"}, {ErrDenied, "denied"},
 	{ErrOverloaded, "overloaded"}, {ErrUnavailable, "unavailable"}, {ErrPaused, "paused"}, {ErrEnded, "ended"}, {ErrStale, "stale"},
-	{ErrWithheld, "withheld"},
+	{ErrWithheld, "withheld"}, {ErrProviderDown, "provider_down"},
 }
 
 func errorName(err error) string {

@@ -56,6 +56,13 @@ groups:
           summary: 'A claim at {{ or $labels.provider "an unnamed provider" }} has waited for {{ $value | humanizeDuration }}.'
           action: The console's review queue, or intentledger claims --min-age 10m, says why.
 
+      - alert: IntentledgerProviderDown
+        expr: max by (ledger_namespace, provider) (max_over_time(intentledger_provider_outage_seconds[1m])) > 30
+        labels: { severity: page }
+        annotations:
+          summary: 'Calls to {{ or $labels.provider "an unnamed provider" }} have been failing, so its new claims have had to wait for {{ $value | humanizeDuration }}.'
+          action: Restore the provider, or your tools' access to it, and keep its workers running. The backlog then drains by itself. See docs/providers.md.
+
       # The providers that the scraper cannot name share a series, in which one's batches would hide another's chores.
       - alert: IntentledgerChoresUnclaimed
         expr: >

@@ -212,6 +212,8 @@ func (s *scenario) do(l line) (problem string) {
 			Attempt: &v1.Attempt{Task: s.task, Step: args.text("step"), Epoch: uint64(args.number("epoch"))},
 			ClaimId: rand.Text(), Intent: &v1.Intent{Kind: args.text("kind")}, Provider: args.text("provider"),
 		}}})
+	case "outage":
+		err = clustertest.StartOutage(s.t.Context(), s.ledger, s.complete(l.args).text("provider"), s.task)
 	case "by_hand":
 		args := s.complete(l.args)
 		finding := client.Finding{Outcome: client.Exists, Receipt: []byte(args.text("receipt"))}

@@ -823,21 +823,22 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 type Reason int32
 
 const (
-	Reason_REASON_UNSPECIFIED Reason = 0
-	Reason_REASON_FENCED      Reason = 1
-	Reason_REASON_BUSY        Reason = 2
-	Reason_REASON_UNRESOLVED  Reason = 3
-	Reason_REASON_CONFLICT    Reason = 4
-	Reason_REASON_DRIFT       Reason = 5
-	Reason_REASON_OVER_BUDGET Reason = 6
-	Reason_REASON_KEPT        Reason = 7
-	Reason_REASON_CLOSED      Reason = 8  // The task is closed, for good.
-	Reason_REASON_UNDONE      Reason = 9  // An effect that the step counts on has been changed since, or the step would change a later one's work.
-	Reason_REASON_UNMET       Reason = 10 // An effect that the claim needs does not stand, or is not final.
-	Reason_REASON_UNFOUNDED   Reason = 11 // The step has ended an effect that these claims need. Cancel, amend or rebase them.
-	Reason_REASON_STALE       Reason = 12 // What the attempt counts on or needs has changed since its view. Tell the caller.
-	Reason_REASON_DIFFERS     Reason = 13 // The slot has an effect that is not the one asked for. Only for a claim with if_differs.
-	Reason_REASON_WITHHELD    Reason = 14 // Another call of the same turn failed, or was refused or rejected.
+	Reason_REASON_UNSPECIFIED   Reason = 0
+	Reason_REASON_FENCED        Reason = 1
+	Reason_REASON_BUSY          Reason = 2
+	Reason_REASON_UNRESOLVED    Reason = 3
+	Reason_REASON_CONFLICT      Reason = 4
+	Reason_REASON_DRIFT         Reason = 5
+	Reason_REASON_OVER_BUDGET   Reason = 6
+	Reason_REASON_KEPT          Reason = 7
+	Reason_REASON_CLOSED        Reason = 8  // The task is closed, for good.
+	Reason_REASON_UNDONE        Reason = 9  // An effect that the step counts on has been changed since, or the step would change a later one's work.
+	Reason_REASON_UNMET         Reason = 10 // An effect that the claim needs does not stand, or is not final.
+	Reason_REASON_UNFOUNDED     Reason = 11 // The step has ended an effect that these claims need. Cancel, amend or rebase them.
+	Reason_REASON_STALE         Reason = 12 // What the attempt counts on or needs has changed since its view. Tell the caller.
+	Reason_REASON_DIFFERS       Reason = 13 // The slot has an effect that is not the one asked for. Only for a claim with if_differs.
+	Reason_REASON_WITHHELD      Reason = 14 // Another call of the same turn failed, or was refused or rejected.
+	Reason_REASON_PROVIDER_DOWN Reason = 15 // The provider has been failing its calls, so its new claims wait. Ask again after retry_after_ms.
 )
 
 // Enum value maps for Reason.
@@ -858,23 +859,25 @@ var (
 		12: "REASON_STALE",
 		13: "REASON_DIFFERS",
 		14: "REASON_WITHHELD",
+		15: "REASON_PROVIDER_DOWN",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED": 0,
-		"REASON_FENCED":      1,
-		"REASON_BUSY":        2,
-		"REASON_UNRESOLVED":  3,
-		"REASON_CONFLICT":    4,
-		"REASON_DRIFT":       5,
-		"REASON_OVER_BUDGET": 6,
-		"REASON_KEPT":        7,
-		"REASON_CLOSED":      8,
-		"REASON_UNDONE":      9,
-		"REASON_UNMET":       10,
-		"REASON_UNFOUNDED":   11,
-		"REASON_STALE":       12,
-		"REASON_DIFFERS":     13,
-		"REASON_WITHHELD":    14,
+		"REASON_UNSPECIFIED":   0,
+		"REASON_FENCED":        1,
+		"REASON_BUSY":          2,
+		"REASON_UNRESOLVED":    3,
+		"REASON_CONFLICT":      4,
+		"REASON_DRIFT":         5,
+		"REASON_OVER_BUDGET":   6,
+		"REASON_KEPT":          7,
+		"REASON_CLOSED":        8,
+		"REASON_UNDONE":        9,
+		"REASON_UNMET":         10,
+		"REASON_UNFOUNDED":     11,
+		"REASON_STALE":         12,
+		"REASON_DIFFERS":       13,
+		"REASON_WITHHELD":      14,
+		"REASON_PROVIDER_DOWN": 15,
 	}
 )
 
@@ -1696,7 +1699,9 @@ type BeginRequest struct {
 	// A call that is priced from its needs sets dry.needs_only. Its amount is then not compared, nor its request if it has none.
 	Compare *ClaimRequest `protobuf:"bytes,102,opt,name=compare,proto3" json:"compare,omitempty"`
 	// Journaled for the new attempt, as with revise. The answer's decisions show whether they were.
-	Decisions     []*Decision `protobuf:"bytes,101,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Decisions []*Decision `protobuf:"bytes,101,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	// It has waited behind a backlog in its own process. If it opens a task, it gives way to fresh work, as one that was shed does.
+	Backlog       bool `protobuf:"varint,120,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1841,6 +1846,13 @@ func (x *BeginRequest) GetDecisions() []*Decision {
 		return x.Decisions
 	}
 	return nil
+}
+
+func (x *BeginRequest) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
+	}
+	return false
 }
 
 type BeginResponse struct {
@@ -4993,6 +5005,7 @@ type SetTaskRequest struct {
 	SettingsVersion uint64            `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	Currencies      map[string]string `protobuf:"bytes,40,rep,name=currencies,proto3" json:"currencies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // By the name of a budget. It then refuses claims in any other.
 	Deadline        *Deadline         `protobuf:"bytes,50,opt,name=deadline,proto3" json:"deadline,omitempty"`                                                                               // Absent: the task keeps the one that it has.
+	Backlog         bool              `protobuf:"varint,120,opt,name=backlog,proto3" json:"backlog,omitempty"`                                                                               // As in a Begin.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -5067,6 +5080,13 @@ func (x *SetTaskRequest) GetDeadline() *Deadline {
 		return x.Deadline
 	}
 	return nil
+}
+
+func (x *SetTaskRequest) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
+	}
+	return false
 }
 
 // Effects that a task must have by some time. A hold or a pending effect does not count.
@@ -6775,7 +6795,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\"M\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
-	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\x9c\x04\n" +
+	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xb6\x04\n" +
 	"\fBeginRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n" +
@@ -6793,7 +6813,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\brequires\x182 \x03(\v2\x17.intentledger.v1.IntentR\brequires\x123\n" +
 	"\x05claim\x18d \x01(\v2\x1d.intentledger.v1.ClaimRequestR\x05claim\x127\n" +
 	"\acompare\x18f \x01(\v2\x1d.intentledger.v1.ClaimRequestR\acompare\x127\n" +
-	"\tdecisions\x18e \x03(\v2\x19.intentledger.v1.DecisionR\tdecisions\"\xdf\x03\n" +
+	"\tdecisions\x18e \x03(\v2\x19.intentledger.v1.DecisionR\tdecisions\x12\x18\n" +
+	"\abacklog\x18x \x01(\bR\abacklog\"\xdf\x03\n" +
 	"\rBeginResponse\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x16\n" +
@@ -7046,7 +7067,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n" +
 	"\breserved\x18\x03 \x01(\x03R\breserved\x12\x14\n" +
 	"\x05spent\x18\x04 \x01(\x03R\x05spent\x12\x1a\n" +
-	"\bcurrency\x18( \x01(\tR\bcurrency\"\xc5\x03\n" +
+	"\bcurrency\x18( \x01(\tR\bcurrency\"\xdf\x03\n" +
 	"\x0eSetTaskRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12F\n" +
 	"\abudgets\x18\x02 \x03(\v2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\abudgets\x12)\n" +
@@ -7055,7 +7076,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"currencies\x18( \x03(\v2/.intentledger.v1.SetTaskRequest.CurrenciesEntryR\n" +
 	"currencies\x125\n" +
-	"\bdeadline\x182 \x01(\v2\x19.intentledger.v1.DeadlineR\bdeadline\x1a:\n" +
+	"\bdeadline\x182 \x01(\v2\x19.intentledger.v1.DeadlineR\bdeadline\x12\x18\n" +
+	"\abacklog\x18x \x01(\bR\abacklog\x1a:\n" +
 	"\fBudgetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n" +
@@ -7298,7 +7320,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\fOUTCOME_KEPT\x10\x05\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n" +
 	"\x11OUTCOME_THROTTLED\x10\a\x12\x11\n" +
-	"\rOUTCOME_ENDED\x10\b*\xb4\x02\n" +
+	"\rOUTCOME_ENDED\x10\b*\xce\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_FENCED\x10\x01\x12\x0f\n" +
@@ -7315,7 +7337,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x10REASON_UNFOUNDED\x10\v\x12\x10\n" +
 	"\fREASON_STALE\x10\f\x12\x12\n" +
 	"\x0eREASON_DIFFERS\x10\r\x12\x13\n" +
-	"\x0fREASON_WITHHELD\x10\x0e2\xfc\x0e\n" +
+	"\x0fREASON_WITHHELD\x10\x0e\x12\x18\n" +
+	"\x14REASON_PROVIDER_DOWN\x10\x0f2\xfc\x0e\n" +
 	"\x06Ledger\x12F\n" +
 	"\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n" +
 	"\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n" +

@@ -245,6 +245,7 @@ func (m *BeginRequest) CloneVT() *BeginRequest {
 	r.Approval = m.Approval
 	r.Claim = m.Claim.CloneVT()
 	r.Compare = m.Compare.CloneVT()
+	r.Backlog = m.Backlog
 	if rhs := m.Input; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1369,6 +1370,7 @@ func (m *SetTaskRequest) CloneVT() *SetTaskRequest {
 	r.Gate = m.Gate
 	r.SettingsVersion = m.SettingsVersion
 	r.Deadline = m.Deadline.CloneVT()
+	r.Backlog = m.Backlog
 	if rhs := m.Budgets; rhs != nil {
 		tmpContainer := make(map[string]int64, len(rhs))
 		for k, v := range rhs {
@@ -2361,6 +2363,9 @@ func (this *BeginRequest) EqualVT(that *BeginRequest) bool {
 		}
 	}
 	if !this.Compare.EqualVT(that.Compare) {
+		return false
+	}
+	if this.Backlog != that.Backlog {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4036,6 +4041,9 @@ func (this *SetTaskRequest) EqualVT(that *SetTaskRequest) bool {
 		}
 	}
 	if !this.Deadline.EqualVT(that.Deadline) {
+		return false
+	}
+	if this.Backlog != that.Backlog {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5724,6 +5732,18 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Backlog {
+		i--
+		if m.Backlog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Compare != nil {
 		size, err := m.Compare.MarshalToSizedBufferVT(dAtA[:i])
@@ -9030,6 +9050,18 @@ func (m *SetTaskRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Backlog {
+		i--
+		if m.Backlog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Deadline != nil {
 		size, err := m.Deadline.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -11003,6 +11035,9 @@ func (m *BeginRequest) SizeVT() (n int) {
 		l = m.Compare.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Backlog {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12225,6 +12260,9 @@ func (m *SetTaskRequest) SizeVT() (n int) {
 	if m.Deadline != nil {
 		l = m.Deadline.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Backlog {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15338,6 +15376,26 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Backlog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23474,6 +23532,26 @@ func (m *SetTaskRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Backlog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29948,6 +30026,26 @@ func (m *BeginRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Backlog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -38258,6 +38356,26 @@ func (m *SetTaskRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Backlog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,6 +56,9 @@ func (x *Op) WaitMs() uint32 {
 	return 0
 }
 
+// IsBacklog reports whether a Begin or a SetTask says so of itself.
+func (x *Op) IsBacklog() bool { return x.GetBegin().GetBacklog() || x.GetSetTask().GetBacklog() }
+
 // ClaimedAt names the provider of a Claim, a ClaimAll or a Begin's claim. It is empty for any other operation.
 func (x *Op) ClaimedAt() string {
 	if group := x.GetClaimAll(); group != nil {

@@ -87,6 +87,8 @@ const (
 	// A grant, or a call by the hostel's own books, passes a limit or takes another task's night. Once all is quiet, or after a
 	// restore, an account differs from the sum of its tasks.
 	checkAccounts = "accounts"
+	// A claim is refused for an outage at a provider that has not failed, or with no time to retry. A step that waited one out ends with no effect, or two.
+	checkOutage = "outage"
 	// An answer, a refusal included, is not one that a model gave while the call was open. The model is a second ledger that
 	// judges each entry's commands as it commits, by its leader's release, and never saves or loads.
 	checkLinearizable = "linearizability"
@@ -151,6 +153,9 @@ func Run(seed uint64, o Options) Result {
 		}
 		if w.crowded {
 			a.spawn("crowds", (*actor).sendCrowds)
+		}
+		if hasFerry(seed) {
+			a.employ("ferry", func(a *actor) { a.runFerry(250, a.between(time.Second, a.length+2*time.Second)) })
 		}
 		if hasStandby(seed) {
 			a.epilogue = nil

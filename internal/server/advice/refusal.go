@@ -3,6 +3,7 @@ package advice
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -79,6 +80,8 @@ func headlineOf(r *v1.Refusal, message string) string {
 		return "Not done: this need is already met in another way, below. Keep that, or cancel it and ask again."
 	case v1.Reason_REASON_OVER_BUDGET:
 		return "Not done: it is over the budget. Choose something cheaper, or cancel something else. " + asData(message)
+	case v1.Reason_REASON_PROVIDER_DOWN:
+		return fmt.Sprintf("Not done: its provider has been failing, so nothing was sent. Use another, or ask again in %d s, or tell the user.", (r.RetryAfterMs+999)/1000)
 	case v1.Reason_REASON_UNDONE:
 		if anyIn(r.Claims, committed, found) {
 			return "Not done: what is below comes from a later request, or may have failed in part. Ask the user before changing it."

@@ -44,7 +44,7 @@ func (q *Request) Encode(command *wire.Command, size int) {
 	q.encoded = wire.Append(q.encoded[:0], op, size)
 	q.keyID, q.scope = command.KeyId, command.Scope
 	q.Operation, q.Size = ledger.OperationOf(op.Message()), size
-	q.Level, q.WaitMs = q.Operation.LevelFor(command), op.WaitMs()
+	q.Level, q.WaitMs, q.Backlog = q.Operation.LevelFor(command), op.WaitMs(), op.IsBacklog()
 	name := append(q.name[:0], op.Task()...)
 	q.SetTask(ledger.Key{Namespace: command.Namespace, Name: unsafe.String(unsafe.SliceData(name), len(name))})
 }

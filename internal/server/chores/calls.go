@@ -91,11 +91,11 @@ func (c *calls) remove(token uint64, start callStart) {
 	}
 }
 
-func (c *calls) ended(now time.Duration, text string, state v1.ClaimState) {
+func (c *calls) ended(now time.Duration, text string, state v1.ClaimState) (took time.Duration, wasInFlight bool) {
 	token := xxhash.Sum64String(text)
 	start, ok := c.startOf[token]
 	if !ok {
-		return
+		return 0, false
 	}
 	c.remove(token, start)
 	switch state {
@@ -106,6 +106,7 @@ func (c *calls) ended(now time.Duration, text string, state v1.ClaimState) {
 	case v1.ClaimState_CLAIM_STATE_VOID:
 		c.grants-- // declined, which proves no capacity
 	}
+	return now - start.at, true
 }
 
 func (c *calls) grantsPerSecond(now time.Duration) float64 {

@@ -42,6 +42,9 @@ type link struct {
 	calls    calls
 	usedAt   time.Duration
 
+	failed int     // How many more calls have lately failed than not.
+	outage *outage // Nil unless the provider has one.
+
 	hurried      bool // It is in its Tracker's list of that name.
 	mustAnnounce bool // Even with no offer, so that the owner drops those of an earlier leader.
 
@@ -140,7 +143,7 @@ func (l *link) startAfresh() {
 }
 
 func (l *link) idle(now time.Duration) bool {
-	return now-l.usedAt > linkIdle && l.duties == 0 && !l.sending && len(l.calls.startOf) == 0
+	return now-l.usedAt > linkIdle && l.duties == 0 && l.outage == nil && !l.sending && len(l.calls.startOf) == 0
 }
 
 // due reports whether to announce now: at once if there is news, and otherwise at the owner's

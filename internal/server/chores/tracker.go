@@ -38,6 +38,7 @@ type Tracker struct {
 
 	links     map[Provider]*link
 	linkOrder []*link
+	outages   int // of those links
 	// hurried holds the links whose news FlushCancels has yet to announce.
 	hurried []*link
 
@@ -72,7 +73,9 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 		l.calls.began(now, c.Token, elapsed(c.ClaimedAtMs, unixMs))
 		return
 	}
-	l.calls.ended(now, c.Token, c.State)
+	if took, ok := l.calls.ended(now, c.Token, c.State); ok {
+		t.callEnded(now, l, &c, took)
+	}
 
 	job, mayBeTaken := jobFor(c), !t.flushed
 	if d := t.duties[claimKey{task, c.Token}]; d != nil {
@@ -86,6 +89,9 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 		stands := c.State == v1.ClaimState_CLAIM_STATE_COMMITTED || c.State == v1.ClaimState_CLAIM_STATE_FOUND
 		if d.stage >= offered && (d.job == job || d.job == jobCancel && stands) { // A worker who took that offer would do harm.
 			t.hurry(l)
+		}
+		if l.outage != nil && d.job == jobCheck && job != jobCheck {
+			l.outage.earn(1) // Its call has ended at last.
 		}
 		t.drop(d)
 	}
@@ -214,6 +220,7 @@ func (t *Tracker) Flush(now time.Duration) []*wire.Command {
 		t.ageAwaited(now)
 	}
 	t.linkOrder = slices.DeleteFunc(t.linkOrder, func(l *link) bool {
+		t.endOutageIfOver(now, l)
 		if l.idle(now) {
 			delete(t.links, l.provider)
 			return true

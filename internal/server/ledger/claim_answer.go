@@ -126,6 +126,8 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.refuseLateCopy()
 	case claimOverrunsBook:
 		return x.refuseOverFullBook(s)
+	case claimPaused:
+		return x.refusePaused(r, v.pause)
 	case claimMisstated:
 		return x.refuseMisstated(v)
 	case claimStoppedByAccount:

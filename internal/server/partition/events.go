@@ -2,6 +2,7 @@ package partition
 
 import (
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
 	"intentledger/internal/server/clock"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/prefetch"
@@ -38,7 +39,11 @@ func (l *leadership) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
 // ClaimMoved implements ledger.Observer.
 func (l *leadership) ClaimMoved(t *ledger.Task, c ledger.ClaimView) {
 	// The list of waiting claims is read with the tasks, so it runs ahead with them.
-	l.stuck.moved(l.host.Now(), t, c)
+	now := l.host.Now()
+	l.stuck.moved(now, t, c)
+	if c.State == v1.ClaimState_CLAIM_STATE_CLAIMED {
+		l.tracker.Granted(now, chores.Provider{Namespace: t.Key().Namespace, Name: c.Provider})
+	}
 	l.observe(event{kind: claimMoved, task: t, claim: c})
 }
 

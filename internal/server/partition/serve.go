@@ -119,7 +119,8 @@ func classOfOpening(e *tasks.Entry, q *call.Request) call.Class {
 	}
 	scratch := wire.NewScratch()
 	defer scratch.Free()
-	switch begin := q.Peek(scratch).GetOp().GetBegin(); {
+	begin := q.Peek(scratch).GetOp().GetBegin()
+	switch {
 	case begin != nil && e.Task.Repeats(begin):
 		return call.Ongoing
 	case begin != nil && e.Task.Retries(begin):
@@ -127,6 +128,7 @@ func classOfOpening(e *tasks.Entry, q *call.Request) call.Class {
 	case e.Task.Attempts() < wideTask:
 		return call.NextStep
 	}
+	q.StepHash = call.Hash(begin.GetStep())
 	return call.NewTask
 }
 

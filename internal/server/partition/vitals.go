@@ -37,6 +37,9 @@ func (p *Partition) AddVitals(v *tally.Vitals) {
 		}
 		v.Providers[provider] = v.Providers[provider].Plus(b)
 	}
+	for provider, lasted := range l.tracker.Outages(p.host.Now()) {
+		v.Providers[provider] = v.Providers[provider].Plus(tally.Backlog{Outage: lasted})
+	}
 	for _, provider := range l.providers {
 		var b tally.Backlog
 		b.Chores, b.BatchesOut, b.Limit = l.queues[provider].Status()

@@ -42,6 +42,8 @@ type Queue struct {
 	window
 	// MemoryShort and AwaitsRebuild each have every new task shed.
 	MemoryShort, AwaitsRebuild bool
+	// Leaders counts the shard's replicas that serve.
+	Leaders int
 	// GrowsFreely exempts it from LimitGrowth.
 	GrowsFreely bool
 	// Warmer may be nil.
@@ -119,7 +121,7 @@ func (q *Queue) laneOf(n *namespace, r *call.Request) lane {
 		return large
 	case r.Class == call.Retry && (n.flows[r.Hash] == nil || n.flows[flowKey(r.Hash, retry)] != nil):
 		return retry // Otherwise it stays behind its task's earlier calls.
-	case r.Class == call.NewTask && s.wasShed(r):
+	case r.Class == call.NewTask && (r.Backlog || s.wasShed(r)):
 		return returning
 	}
 	return laneOfClass[r.Class]

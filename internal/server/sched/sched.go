@@ -35,6 +35,7 @@ type Scheduler struct {
 
 	paces
 	shedding
+	returns
 	delays
 
 	longestCostly time.Duration
@@ -47,7 +48,7 @@ type Scheduler struct {
 // New returns a Scheduler with no queues.
 func New(tuning Tuning) *Scheduler {
 	s := &Scheduler{tuning: Tuning{Backlog: cmp.Or(tuning.Backlog, defaultBacklog)}}
-	s.retriesPerS = leastRetriesPerS
+	s.retriesPerS, s.returnsPerS = leastRetriesPerS, leastRetriesPerS
 	return s
 }
 
@@ -56,6 +57,8 @@ func (s *Scheduler) Advance(now time.Duration) {
 	s.advancePaces(now - s.now)
 	s.now = now
 }
+
+const ticksPerS = 100
 
 // Tick must be called every 10 ms.
 func (s *Scheduler) Tick() {

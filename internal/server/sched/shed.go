@@ -21,23 +21,10 @@ const (
 	// An overload is over once it has not been seen for this long.
 	calmAfter = time.Second
 
-	leastRetryAfter, mostRetryAfter = 50 * time.Millisecond, 5 * time.Second
 	// Memory is freed as attempts end and claims are settled, which takes seconds.
 	memoryRetryAfter = time.Second
 	// A namespace may always have this many bytes waiting to grow at a leader, for the room that ended attempts free.
 	leastGrowthQueued = 512 << 10
-	// Tasks that were shed are asked to come back at about this rate, so that some are always at hand.
-	returnsPerS = 20_000
-	// So few of them delay nobody for long, and come back as fresh work.
-	fewAway = 1000
-	// A task that has been shed this often comes back to a place in the line, however few are away.
-	shedsForAPlace = 2
-	// Tasks that have been shed more often than this are equals.
-	mostSheds = 64
-	// mostAway bounds their memory, to about 20 MiB. Further tasks come back as fresh work.
-	mostAway = 1 << 20
-	// Tasks that have not come back this long after the last was shed have given up.
-	forgetAfter = 2 * mostRetryAfter
 )
 
 var shedLanes = [...]lane{nextStep, newTask, retry, returning, growth}
@@ -46,11 +33,6 @@ type shedding struct {
 	shed         uint64
 	overloaded   bool // ever
 	overloadedAt time.Duration
-
-	// away counts how often each new task has been shed. They come back at the pace of retries, or they would compete with
-	// fresh work long after the surge. Those that have lost most often go first, so none starves.
-	away   map[uint64]int
-	awayAt time.Duration // when the last was added
 }
 
 // Shed counts the calls that have been.
@@ -93,7 +75,7 @@ func (q *Queue) shedsOnArrival(n *namespace, r *call.Request, l lane) bool {
 
 // RefuseForMemory sheds a call that has not been queued.
 func (q *Queue) RefuseForMemory(r *call.Request, why string) {
-	q.scheduler.refuse(r, why, memoryRetryAfter)
+	q.scheduler.refuse(r, why, memoryRetryAfter+q.scheduler.sendAway(r))
 }
 
 // growthIsQueuedUp foresees the wait of a burst, whose calls would use up the very memory that they wait for.
@@ -126,9 +108,6 @@ func (s *Scheduler) shedOverdue() {
 	}
 	for _, each := range lines {
 		each.q.shedOverdue(each.n)
-	}
-	if s.now-s.awayAt > forgetAfter {
-		s.away = nil
 	}
 }
 
@@ -163,7 +142,7 @@ func (s *Scheduler) shedCall(r *call.Request, from lane) {
 	const overloaded = "the node is overloaded, and begins no new attempts for now"
 	switch {
 	case from == growth:
-		s.refuse(r, "the node's memory is nearly full, so attempts claim and decide slowly for now", memoryRetryAfter)
+		s.refuse(r, "the node's memory is nearly full, so attempts claim and decide slowly for now", memoryRetryAfter+s.growthBack.join(s.now))
 	case r.Class == call.NewTask:
 		s.refuse(r, overloaded, s.sendAway(r))
 	case from == retry:
@@ -181,29 +160,4 @@ func (s *Scheduler) refuse(r *call.Request, why string, retryAfter time.Duration
 		Message: why,
 		Refusal: &v1.Refusal{RetryAfterMs: uint32(retryAfter.Milliseconds())},
 	})})
-}
-
-func awayKey(r *call.Request) uint64 { return r.Hash + 31*call.Hash(r.Task.Namespace) }
-
-// sendAway notes that a task was shed, and returns when it should come back.
-func (s *Scheduler) sendAway(r *call.Request) (retryAfter time.Duration) {
-	if s.away == nil {
-		s.away = map[uint64]int{}
-	}
-	if key := awayKey(r); len(s.away) < mostAway || s.away[key] > 0 {
-		s.away[key] = min(s.away[key]+1, mostSheds)
-	}
-	s.awayAt = s.now
-	spread := min(2*time.Duration(len(s.away))*time.Second/returnsPerS, mostRetryAfter-leastRetryAfter)
-	// Tasks that are shed together must not all stay away together, or the leaders would run dry.
-	const places = 64
-	return leastRetryAfter + spread*time.Duration(s.shed%places)/places
-}
-
-func (s *Scheduler) wasShed(r *call.Request) bool {
-	if len(s.away) == 0 {
-		return false
-	}
-	sheds := s.away[awayKey(r)]
-	return sheds >= shedsForAPlace || sheds > 0 && len(s.away) > fewAway
 }

@@ -10,8 +10,14 @@ import (
 // This file tells the scheduler what the node knows, and the node what the scheduler has found.
 
 func (s *Shard) limitGrowth() {
-	growthPerS := 0
+	growthPerS, leaders := 0, 0
 	for _, r := range s.replicas {
+		if r.Serving() {
+			leaders++
+		}
+	}
+	for _, r := range s.replicas {
+		r.Writes().Leaders = leaders
 		short, groupsGrowth := s.memoryFor(r)
 		r.Writes().MemoryShort, r.Writes().GrowsFreely = short && r.Serving(), groupsGrowth == 0
 		r.Writes().AwaitsRebuild = r.OutpacesRebuild()

@@ -21,7 +21,7 @@ var Methods = func() (names [ledger.Methods]string) {
 // An outcome is 0 for success, an error's code, or lastCode plus a refusal's reason.
 const (
 	lastCode = int(connect.CodeUnauthenticated)
-	outcomes = lastCode + int(v1.Reason_REASON_WITHHELD) + 1
+	outcomes = lastCode + int(v1.Reason_REASON_PROVIDER_DOWN) + 1
 )
 
 // Operations are counted by method and outcome.

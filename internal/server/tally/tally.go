@@ -72,6 +72,8 @@ type Backlog struct {
 	Oldest                    time.Duration
 	Chores, BatchesOut, Limit int
 	Unattended                int // The chores of providers that have no batch out.
+	// Outage is how long new claims have had to wait. It is 0 if they need not.
+	Outage time.Duration
 }
 
 // Plus joins two backlogs.
@@ -79,7 +81,7 @@ func (b Backlog) Plus(o Backlog) Backlog {
 	return Backlog{
 		Claims: b.Claims + o.Claims, Oldest: max(b.Oldest, o.Oldest),
 		Chores: b.Chores + o.Chores, BatchesOut: b.BatchesOut + o.BatchesOut, Limit: b.Limit + o.Limit,
-		Unattended: b.Unattended + o.Unattended,
+		Unattended: b.Unattended + o.Unattended, Outage: max(b.Outage, o.Outage),
 	}
 }
 

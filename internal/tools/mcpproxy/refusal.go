@@ -55,7 +55,7 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 		return notDone("this part of the task has already been finished. Do not repeat this call. Tell the user.")
 	case errors.Is(err, client.ErrStale):
 		return withNote(advised(err), "In full:\n"+c.describe(c.whole(ctx, shownAsStale(err)), c.taskArguments()))
-	case isAboutAccount(err), errors.Is(err, client.ErrTaskClosed), slices.ContainsFunc(holders, (*client.Claim).GetDisputed):
+	case isAboutAccount(err), errors.Is(err, client.ErrTaskClosed), errors.Is(err, client.ErrProviderDown), slices.ContainsFunc(holders, (*client.Claim).GetDisputed):
 		return advised(err)
 	case errors.Is(err, client.ErrConflict) && slices.ContainsFunc(holders, isCancelled):
 		return notDone("someone else has already changed this. Do not arrange another. Tell the user. %s", c.standsNow(err))

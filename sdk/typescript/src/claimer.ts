@@ -275,5 +275,5 @@ function awaitedIn({ code, mayPass, claims }: LedgerError): readonly Claim[] {
 }
 
 function mayBeCleared(refusal: LedgerError): boolean {
-  return ["unresolved", "conflict", "unmet", "over_budget"].includes(refusal.code);
+  return ["unresolved", "conflict", "unmet", "over_budget", "provider_down"].includes(refusal.code);
 }

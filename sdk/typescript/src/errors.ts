@@ -18,6 +18,7 @@ export type ErrorCode =
   | "stale"
   | "differs"
   | "withheld"
+  | "provider_down"
   // Other failures of a request.
   | "invalid"
   | "not_found"
@@ -61,6 +62,7 @@ interface Details extends ErrorOptions {
   key?: string;
   advice?: string;
   mayPass?: boolean;
+  retryAfterMs?: number;
   view?: string;
 }
 
@@ -98,6 +100,8 @@ export class LedgerError extends Error {
   readonly advice: string | undefined;
   /** The same request may succeed later with no help from its caller. */
   readonly mayPass: boolean;
+  /** With `provider_down`: how long to wait before asking again. */
+  readonly retryAfterMs: number | undefined;
   /** @internal With `stale`: what the caller has seen, once it has this error. */
   readonly view: string | undefined;
 
@@ -121,6 +125,7 @@ export class LedgerError extends Error {
     this.key = details.key;
     this.advice = details.advice;
     this.mayPass = details.mayPass ?? false;
+    this.retryAfterMs = details.retryAfterMs;
     this.view = details.view;
     // Keeps payloads out of logs.
     for (const name of ["claims", "standing", "cancelled", "made", "undone", "advice"]) Object.defineProperty(this, name, { enumerable: false });
@@ -128,8 +133,8 @@ export class LedgerError extends Error {
 
   /** @internal A copy with another message, and more details. */
   saying(message: string, more: Details): LedgerError {
-    const { claims, standing, undone, parked, cancelled, made, missing, account, holder, advice, view, cause } = this;
-    return new LedgerError(this.code, message, { claims, standing, undone, parked, cancelled, made, missing, account, holder, advice, view, cause, ...more });
+    const { claims, standing, undone, parked, cancelled, made, missing, account, holder, advice, retryAfterMs, view, cause } = this;
+    return new LedgerError(this.code, message, { claims, standing, undone, parked, cancelled, made, missing, account, holder, advice, retryAfterMs, view, cause, ...more });
   }
 }
 

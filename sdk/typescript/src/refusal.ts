@@ -32,5 +32,6 @@ export function errorOf(codec: Codec, { code, message, refusal }: { code: number
     advice: refusal.advice || undefined,
     view: refusal.view || undefined,
     mayPass: refusal.mayPass,
+    retryAfterMs: refusal.retryAfterMs || undefined,
   });
 }

@@ -62,6 +62,7 @@ from .errors import OverBudget as OverBudget
 from .errors import Overloaded as Overloaded
 from .errors import Parked as Parked
 from .errors import Paused as Paused
+from .errors import ProviderDown as ProviderDown
 from .errors import Refused as Refused
 from .errors import Stale as Stale
 from .errors import TaskClosed as TaskClosed

@@ -125,6 +125,13 @@ class Parked(Unresolved):
     _advice = "Nobody can tell yet whether the actions below happened. Do not try an alternative; tell the user."
 
 
+class ProviderDown(Refused):
+    """Nothing was sent, because the provider has been failing its calls. Use another, or retry the step later."""
+
+    retry_after = 0.0
+    """Seconds to wait before asking again."""
+
+
 class Conflict(Refused):
     """Overlapping claims hold the slot, or the request does not fit the state of its claim or task."""
 

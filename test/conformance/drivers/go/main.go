@@ -133,6 +133,7 @@ func (d *driver) failure(err error) object {
 	}
 	if refusal, ok := errors.AsType[*client.Error](err); ok {
 		reply["standing"] = receipts(refusal.Standing)
+		reply["retry_after_ms"] = refusal.RetryAfter.Milliseconds()
 	}
 	if paused, ok := errors.AsType[*client.Paused](err); ok {
 		reply["approval"] = paused.Approval
@@ -507,6 +508,7 @@ func nameOf(err error) string {
 		{"not_performed", client.ErrNotPerformed}, {"invalid", client.ErrInvalid}, {"not_found", client.ErrNotFound},
 		{"denied", client.ErrDenied}, {"paused", client.ErrPaused}, {"ended", client.ErrEnded}, {"undone", client.ErrUndone},
 		{"unmet", client.ErrUnmet}, {"unfounded", client.ErrUnfounded}, {"stale", client.ErrStale}, {"aborted", context.Canceled},
+		{"provider_down", client.ErrProviderDown},
 	} {
 		if errors.Is(err, e.err) {
 			return e.name

@@ -441,6 +441,8 @@ async def reply(c):
             line["cancelled"] = cancelled[0].receipt
         if isinstance(e, il.Refused):
             line |= {"standing": [claim.receipt for claim in e.standing], "advice": e.advice}
+        if isinstance(e, il.ProviderDown):
+            line["retry_after_ms"] = round(e.retry_after * 1000)
         if isinstance(e, il.Paused):
             line["approval"] = e.approval
         if isinstance(e, il.Undone):

@@ -277,7 +277,7 @@ function failure(error: unknown): object {
   if (!(error instanceof LedgerError)) return reply;
   if (error.undone) undone = error;
   const ofUndone = error.undone && { result: error.undone.result, undone: receipts(error.claims) };
-  return { ...reply, ...ofUndone, approval: error.approval, key: error.key, advice: error.advice ?? "", cancelled: error.cancelled?.receipt, standing: receipts(error.standing) };
+  return { ...reply, ...ofUndone, retry_after_ms: error.retryAfterMs, approval: error.approval, key: error.key, advice: error.advice ?? "", cancelled: error.cancelled?.receipt, standing: receipts(error.standing) };
 }
 
 for await (const line of createInterface({ input: process.stdin })) {

@@ -46,6 +46,7 @@ _REFUSALS = {
     pb.Reason.STALE: errors.Stale,
     pb.Reason.DIFFERS: errors.Differs,
     pb.Reason.WITHHELD: errors.Withheld,
+    pb.Reason.PROVIDER_DOWN: errors.ProviderDown,
 }
 
 
@@ -96,6 +97,8 @@ def _refused(message: str, details: pb.Refusal) -> errors.Refused:
         refusal.changed_by = list(details.changed_by)
     if isinstance(refusal, errors.Unresolved):
         refusal.ahead = list(details.ahead)
+    if isinstance(refusal, errors.ProviderDown):
+        refusal.retry_after = details.retry_after_ms / 1000
     if isinstance(refusal, errors.Stale):
         refusal.view = details.view
     if isinstance(refusal, errors.Unmet):

@@ -1,0 +1,28 @@
+package partition
+
+import (
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
+	"intentledger/internal/server/ledger"
+)
+
+func (p *Partition) pause(namespace, provider string) ledger.Pause {
+	if p.lead == nil {
+		return ledger.Pause{}
+	}
+	return p.lead.tracker.Pause(p.host.Now(), chores.Provider{Namespace: namespace, Name: provider})
+}
+
+// notePause puts a claim that was refused for its provider's outage on the waitlist, and returns when its turn
+// comes. It returns never for any other verdict.
+func (l *leadership) notePause(v *verdict, now time.Duration) time.Duration {
+	refusal := v.outcome.Result.GetError().GetRefusal()
+	if refusal.GetReason() != v1.Reason_REASON_PROVIDER_DOWN || refusal.RetryAfterMs == 0 {
+		return never
+	}
+	c := v.request.Command
+	l.tracker.Refused(now, chores.Provider{Namespace: c.Namespace, Name: c.GetOp().ClaimedAt()}, l.replica.Writes().Leaders)
+	return now + time.Duration(refusal.RetryAfterMs)*time.Millisecond
+}
