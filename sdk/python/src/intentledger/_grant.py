@@ -19,6 +19,22 @@ from .errors import Ended, Invalid, OverBudget, Stale, Unavailable
 _NO_PART = part_from(None, "", 0)
 
 
+class NoMarks:
+    """What a grant has in place of `Marks` if no ledger gave it, as in a tool's own tests."""
+
+    def record_read(self) -> Write | None:
+        return None
+
+    def record_amount(self, grant: "Grant", amount: int, before_call: bool) -> Write | None:
+        return None
+
+    def is_outage(self, waited: float) -> bool:
+        return False
+
+
+_NO_MARKS = NoMarks()
+
+
 class Grant(HasPart):
     """The right to make one provider call, which must carry `token` as its key or reference.
 
@@ -31,7 +47,7 @@ class Grant(HasPart):
         self._pid = os.getpid()
         self._first: dict[str, str] = {}
         """Its "was" is "read" or "sealed", whichever came first. `setdefault` decides atomically, for copies too."""
-        self._record_read: Callable[[], Write | None] = lambda: None
+        self._marks = _NO_MARKS
         self._exposed: set[str] = set()
         """The tokens of this call that have been read, at any kind of provider. Copies share it."""
         self._charged: int | None = None
@@ -42,8 +58,6 @@ class Grant(HasPart):
         self._bad_amount: Exception | None = None
         self._denied: set[str] = set()
         """The tokens of this call whose read has raised the refusal of an amount. Copies share it."""
-        self._record_amount: Callable[[int, bool], Write | None] = lambda amount, before_call: None
-        self._is_outage: Callable[[float], bool] = lambda waited: False
         self._given_up: list[Unavailable] = []
         """What the tool was told of an outage, if anything. Copies share it."""
         self._in_batch = False
@@ -152,7 +166,7 @@ class Grant(HasPart):
             if amount is None or self._pid != os.getpid():
                 self._amount_writes[self._token] = None
             else:
-                self._amount_writes[self._token] = self._record_amount(amount, before_call)
+                self._amount_writes[self._token] = self._marks.record_amount(self, amount, before_call)
             yield self._amount_writes[self._token]
         except (Invalid, OverBudget, Stale) as error:
             self._bad_amount = error
@@ -223,7 +237,7 @@ class Grant(HasPart):
         if asyncio._get_running_loop() is not None:
             if write.needed or not write.ended:
                 warnings.warn(f"{name} holds up the event loop at this provider: use `{instead}`", RuntimeWarning, 2)
-            if not write.outwaits(self._is_outage):
+            if not write.outwaits(self._marks.is_outage):
                 return False
         write.block()
         return True
@@ -260,7 +274,7 @@ class Grant(HasPart):
         is_first = not self._exposed
         self._exposed.add(self._token)
         if not self._needs_token:
-            return self._record_read() if is_first and self._pid == os.getpid() else None
+            return self._marks.record_read() if is_first and self._pid == os.getpid() else None
         if self._first.get("was") == "read":
             return None
         # The parent would not see this read, and could decline a call that was made.
@@ -269,7 +283,7 @@ class Grant(HasPart):
         if "was" in self._first:
             return None
         self._first["asked"] = "yes"
-        return self._record_read()
+        return self._marks.record_read()
 
     def _end_read(self) -> None:
         if self._needs_token and self._decide("read") != "read":

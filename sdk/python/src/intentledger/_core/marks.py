@@ -12,7 +12,7 @@ from contextlib import suppress
 from functools import partial
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._grant import Grant
+from .._grant import Grant, NoMarks
 from ..errors import Ended, OverBudget, Stale
 from .attempt import AttemptState
 from .call import Call
@@ -23,8 +23,11 @@ _ROUNDS_TO_SOCKET = 4
 """Of the core's loop, from a new task to the write of its request. Too few would cost a person's look, and no money."""
 
 
-class Marks:
-    """Made on the core's thread as a call is offered, and closed once the call has ended."""
+class Marks(NoMarks):
+    """Made on the core's thread as a call is offered, and closed once the call has ended.
+
+    It keeps no grant. That would be a cycle, and leave the whole attempt for the garbage collector to find.
+    """
 
     def __init__(self, a: AttemptState, call: Call, *, starts_unread: bool, searched: bool) -> None:
         self._a, self._tokens = a, [grant._token for grant in call.grants]
@@ -33,14 +36,9 @@ class Marks:
         self._over: Ended | None = None
         self._sending_amount = asyncio.Lock()
         self._met_outage = False
+        self._starts_unread, self._searched = starts_unread, searched
         for grant in call.grants:
-            if not a.observed:
-                grant._is_outage = self._is_outage
-            if starts_unread:
-                grant._record_read = partial(Write, self._loop, self._mark_tokens, needed=True)
-            elif searched:
-                grant._record_read = self._record_vouch
-            grant._record_amount = partial(self._record_amount, grant)
+            grant._marks = self
 
     async def start(self, scope: Scope) -> None:
         requests = [pb.MarkRequest(attempt=self._a.ref, token=token, started=True) for token in self._tokens]
@@ -64,13 +62,17 @@ class Marks:
         for scope in self._scopes:
             scope.cancel(self._over)
 
-    def _is_outage(self, waited: float) -> bool:
-        is_outage = self._a.cluster.is_outage(waited)
+    def is_outage(self, waited: float) -> bool:
+        is_outage = not self._a.observed and self._a.cluster.is_outage(waited)
         self._met_outage |= is_outage
         return is_outage
 
-    def _record_vouch(self) -> Write:
-        """On the tool's thread. An event loop waits only for the request to leave, and never for the ledger."""
+    def record_read(self) -> Write | None:
+        """On the tool's thread. For a vouch, an event loop waits only for the request to leave."""
+        if self._starts_unread:
+            return Write(self._loop, self._mark_tokens, needed=True)
+        if not self._searched:
+            return None
         return Write(self._loop, self.vouch if asyncio._get_running_loop() is None else self._post_vouch, needed=False)
 
     async def _post_vouch(self) -> None:
@@ -78,7 +80,7 @@ class Marks:
         for _ in range(_ROUNDS_TO_SOCKET):
             await asyncio.sleep(0)
 
-    def _record_amount(self, grant: Grant, amount: int, before_call: bool) -> Write:
+    def record_amount(self, grant: Grant, amount: int, before_call: bool) -> Write:
         """On the tool's thread. After the call no failure may cost the tool its receipt, and the Commit repeats it."""
         is_read = grant._token in grant._exposed
         request = pb.MarkRequest(attempt=self._a.ref, token=grant._token, amount=amount, read=is_read)
