@@ -47,7 +47,7 @@ class _End(NamedTuple):
 Mail = Call | _End
 
 
-@dataclass
+@dataclass(slots=True)
 class Job:
     """What the core is given for one call of the API."""
 
@@ -91,7 +91,7 @@ class _CoreThread:
             raise Invalid("gevent or eventlet has made threads into greenlets: use a pool of processes or real threads")
         self._settings, self._observed = settings, observed
         self._observer: Observer | None = None
-        self._jobs: dict[asyncio.Task[Any], Scope] = {}
+        self._jobs: dict[Scope, asyncio.Task[None]] = {}
         # A forked child would share an epoll instance, and its clean-up would unregister the parent's sockets.
         self._selector = getattr(selectors, "PollSelector", selectors.SelectSelector)()
         self.loop = _Loop(self._selector)
@@ -115,24 +115,29 @@ class _CoreThread:
             await self._observer.drain()
         closed = Ended("the client is closed")
         self._renewer.close(closed)
-        for scope in list(self._jobs.values()):
+        for scope in list(self._jobs):
             scope.cancel(closed)
         if self._jobs:
-            await asyncio.wait(self._jobs, timeout=GRACE)
+            await asyncio.wait(self._jobs.values(), timeout=GRACE)
 
     def launch(self, work: Work[Any], scope: Scope, post: Callable[[Mail], object]) -> None:
-        def ended(task: asyncio.Task[Any]) -> None:
-            del self._jobs[task]
-            failure = Ended("the client is closed") if task.cancelled() else task.exception()
-            post(_End(task.result()) if failure is None else _End(failure=failure))
-
         if self.closing.is_set():
             post(_End(failure=Ended("the client is closed")))
             return
         job = Job(self._cluster, self._renewer, scope, post, self._observer)
-        task = self.loop.create_task(work(job), context=contextvars.Context())
-        self._jobs[task] = scope
-        task.add_done_callback(ended)
+        self._jobs[scope] = self.loop.create_task(self._see_through(work, job), context=contextvars.Context())
+
+    async def _see_through(self, work: Work[Any], job: Job) -> None:
+        try:
+            result = await work(job)
+        except asyncio.CancelledError:
+            job.post(_End(failure=Ended("the client is closed")))
+        except BaseException as failure:
+            job.post(_End(failure=failure))
+        else:
+            job.post(_End(result))
+        finally:
+            del self._jobs[job.scope]
 
     def stop(self) -> None:
         soon(self.loop, self.closing.set)
