@@ -7,7 +7,7 @@ __all__ = ["lazy"]
 
 
 class _Lazy:
-    """As `cached_property` is from Python 3.12 on. Before, all instances share one lock, on which threads queue."""
+    """A `cached_property` with no lock, on which threads would queue. Threads that race all get the first value."""
 
     def __init__(self, compute: Callable[[Any], Any]) -> None:
         self._compute, self.__doc__ = compute, compute.__doc__
@@ -15,9 +15,7 @@ class _Lazy:
     def __get__(self, instance: Any, _owner: object = None) -> Any:
         if instance is None:
             return self
-        value = self._compute(instance)
-        setattr(instance, self._compute.__name__, value)
-        return value
+        return vars(instance).setdefault(self._compute.__name__, self._compute(instance))
 
 
 if TYPE_CHECKING:

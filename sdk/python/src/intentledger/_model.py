@@ -4,12 +4,13 @@ import time
 from collections.abc import Iterable, Sequence
 from dataclasses import KW_ONLY, dataclass
 from datetime import date, datetime, timedelta
+from functools import cache
 from typing import Any, Literal, NamedTuple, cast
 
 from . import _clock
 from ._gen.intentledger.v1 import ledger_pb as pb
 from ._lazy import lazy
-from ._money import HasPart, part_from
+from ._money import HasPart, Part, part_from, word
 from ._values import decode
 
 State = Literal[
@@ -90,6 +91,11 @@ class Amended(HasPart):
         return f"<Amended {self.token} {self.amount}>"
 
 
+@cache
+def _state_of(state: pb.ClaimState) -> State:
+    return cast(State, state.name.lower())
+
+
 class Claim(HasPart):
     """The ledger's record of one provider call."""
 
@@ -99,15 +105,13 @@ class Claim(HasPart):
         self.task = message.task
         self.step = message.step
         self.epoch = message.epoch
-        self.intent = intent_from(message.intent)
-        self.state = cast(State, message.state.name.lower())
+        self._intent, self._part, self._total = message.intent, message.part, message.amount
+        self.state = _state_of(message.state)
         self.provider = message.provider
         self.budget = message.budget
         self.accounts, self.exclusive = message.accounts, message.exclusive
         self.amount_unknown, self.request_unknown = message.amount_unknown, message.request_unknown
         """Reading `amount` or `request` then raises, so that nothing is sent on a made-up 0."""
-        self.part = part_from(message.part, message.token, message.amount)
-        """This call's own terms. `amount` is the sale's total, but in a check it is `part.amount`, as in the grant."""
         self._amount = self.part.amount if for_check else message.amount
         self.refunded = message.refunded
         """What was given back, of it and of the effects that it replaces."""
@@ -115,7 +119,7 @@ class Claim(HasPart):
         """The first token of the room or payment that this continues, across changes and cancellations."""
         self.stopped_step = message.stopped_step
         """With the loose end "step_died": the step to retry."""
-        self.loose_ends = [end.name.lower() for end in message.loose_ends]
+        self.loose_ends = list(map(word, message.loose_ends))
         """Why it is listed for a person."""
         self.why, self.remedy = message.why, message.remedy
         """In a task's `open`: its loose ends in words, and what clears them."""
@@ -148,6 +152,15 @@ class Claim(HasPart):
         """The answer had no room for `request`, `receipt` and `amended`. Never so in a check, or from `inherited`."""
         self.raw_request = message.request
         self.raw_receipt = message.receipt
+
+    @lazy
+    def intent(self) -> Intent:
+        return intent_from(self._intent)
+
+    @lazy
+    def part(self) -> Part:  # type: ignore[override]
+        """This call's own terms. `amount` is the sale's total, but in a check it is `part.amount`, as in the grant."""
+        return part_from(self._part, self.token, self._total)
 
     @property
     def age(self) -> float:

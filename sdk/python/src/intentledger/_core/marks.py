@@ -19,6 +19,7 @@ from .call import Call
 from .scope import GRACE, Scope, spawn
 from .write import Write
 
+_OVER = "the call has ended"
 _ROUNDS_TO_SOCKET = 4
 """Of the core's loop, from a new task to the write of its request. Too few would cost a person's look, and no money."""
 
@@ -33,8 +34,8 @@ class Marks(NoMarks):
         self._a, self._tokens = a, [grant._token for grant in call.grants]
         self._loop = asyncio.get_running_loop()
         self._scopes: list[Scope] = []
-        self._over: Ended | None = None
-        self._sending_amount = asyncio.Lock()
+        self._over = False
+        self._sending_amount: asyncio.Lock | None = None
         self._met_outage = False
         self._starts_unread, self._searched = starts_unread, searched
         for grant in call.grants:
@@ -54,13 +55,13 @@ class Marks(NoMarks):
 
         If an outage has cut the tool's own wait short, this waits in its place.
         """
-        if self._sending_amount.locked():
+        if self._sending_amount is not None and self._sending_amount.locked():
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._sending_amount.acquire(), None if self._met_outage else GRACE)
                 self._sending_amount.release()
-        self._over = Ended("the call has ended")
+        self._over = True
         for scope in self._scopes:
-            scope.cancel(self._over)
+            scope.cancel(Ended(_OVER))
 
     def is_outage(self, waited: float) -> bool:
         is_outage = not self._a.observed and self._a.cluster.is_outage(waited)
@@ -93,6 +94,7 @@ class Marks(NoMarks):
         await self._send([pb.MarkRequest(attempt=self._a.ref, token=token, read=True) for token in self._tokens])
 
     async def _mark_amount(self, request: pb.MarkRequest, before_call: bool) -> None:
+        self._sending_amount = self._sending_amount or asyncio.Lock()
         async with self._sending_amount:
             request.seq = next(self._a.seq)
             try:
@@ -104,7 +106,7 @@ class Marks(NoMarks):
                 raise
 
     async def _send(self, requests: list[pb.MarkRequest]) -> None:
-        if self._over is not None:
-            raise self._over
+        if self._over:
+            raise Ended(_OVER)
         self._scopes.append(scope := Scope())
         await scope.each([partial(self._a.do, request=request, response=pb.MarkResponse) for request in requests])
