@@ -311,5 +311,5 @@ def _result(end: _End, call: Call | None) -> Any:
 def interrupted_by(stop: Latch) -> Interruption:
     """Cancels the body when `stop` is set, from any thread, and raises its value instead."""
     body = Interruption()
-    stop.listen(lambda cause: soon(body.loop, body.cut, cause))
+    stop.listen(body.cut_soon)
     return body

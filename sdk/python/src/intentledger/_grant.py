@@ -81,7 +81,7 @@ class Grant(HasPart):
             claim = answer.claim
             assert claim is not None
             grant = cls(claim.token, claim.fence, needs_token=needs_token)
-            grant._granted, grant._needs = claim, [Claim(c) for c in answer.needs]
+            grant._granted, grant._needs = claim, list(map(Claim, answer.needs))
             grant._in_batch = len(answers) > 1
             if grants:
                 grant._first, grant._exposed, grant._stop = grants[0]._first, grants[0]._exposed, grants[0]._stop
@@ -244,7 +244,9 @@ class Grant(HasPart):
 
     def _unjudged_amounts(self) -> list[Write]:
         """A token's first read shows that its call is still to come, which `_charging` cannot always know."""
-        if self._token in self._exposed or self._first.get("was") == "sealed" or self._pid != os.getpid():
+        if not self._amount_writes or self._token in self._exposed:
+            return []
+        if self._first.get("was") == "sealed" or self._pid != os.getpid():
             return []
         own = self._amount_writes.get(self._token)
         if self._exposed:  # The batch sends one item at a time.

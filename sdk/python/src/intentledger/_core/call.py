@@ -1,9 +1,9 @@
 """The hand-over of a grant to the caller's thread, and of the call's outcome back to the core."""
 
 import asyncio
-import inspect
 import threading
 from collections.abc import Callable
+from types import AsyncGeneratorType, GeneratorType
 from typing import Any, NamedTuple
 
 from .._grant import Grant
@@ -12,6 +12,8 @@ from .._signals import is_signal
 from .._values import Pending
 from ..errors import Ended, Fenced, Invalid
 from .inbox import soon
+from .leases import Lease
+from .scope import Scope
 
 
 class Abandoned(Ended):
@@ -41,7 +43,7 @@ Outcome = Receipt | BaseException
 
 def _receipt(grant: Grant, returned: object, observed: bool) -> Receipt:
     value = returned.receipt if isinstance(returned, Pending) else returned
-    if inspect.isasyncgen(value) or (inspect.isgenerator(value) and value.__name__ != "<genexpr>"):
+    if isinstance(value, AsyncGeneratorType) or (isinstance(value, GeneratorType) and value.__name__ != "<genexpr>"):
         raise Invalid("a protected tool cannot be a generator: its body has not run when it returns")
     try:
         data = payload("receipt", value)
@@ -68,8 +70,8 @@ class Call:
     Whoever takes `_once` decides: the caller, who then sends, or the core, so that nobody ever does.
     """
 
-    def __init__(self, grants: list[Grant], allowed: Callable[[], bool], *, batch: bool, observed: bool) -> None:
-        self.grants, self._allowed, self._batch, self._observed = grants, allowed, batch, observed
+    def __init__(self, grants: list[Grant], scope: Scope, lease: Lease, *, batch: bool, observed: bool) -> None:
+        self.grants, self._scope, self._lease, self._batch, self._observed = grants, scope, lease, batch, observed
         self.grant = grants[0]
         """It stands for all: they are read, sealed and stopped together."""
         self.argument: Any = list(grants) if batch else self.grant
@@ -88,7 +90,7 @@ class Call:
         """On the caller's thread, just before the send. After True it must call `returned` or `raised`."""
         if not self._once.acquire(blocking=False):
             return False
-        allowed = self._allowed()
+        allowed = self._scope.cause is None and self._lease.holds()
         if not allowed:
             self._report(None)
         return allowed
@@ -120,7 +122,9 @@ class Call:
             self.signal = error
         self._report([error] * len(self.grants))
 
-    def stop(self, cause: Exception | None) -> None:
+    def stop(self) -> None:
+        """For when its scope is cancelled."""
+        cause = self._scope.cause
         assert cause is not None
         if self._once.acquire(blocking=False):
             self._end(None)

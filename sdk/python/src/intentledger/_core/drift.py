@@ -9,7 +9,7 @@ what it needs, and a call that has more to do with an inherited effect.
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence, Set
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence, Set
 from contextlib import AbstractContextManager, asynccontextmanager, contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -78,8 +78,8 @@ guard_place: ContextVar[Place | None] = ContextVar("intentledger.guard_place", d
 
 
 class DriftGuard:
-    def __init__(self, inherited: Iterable[Claim], patience: float) -> None:
-        self.owed = {c.token: c for c in inherited if c.state != "duplicate"}
+    def __init__(self, inherited: Sequence[Claim], patience: float) -> None:
+        self.owed = {c.token: c for c in inherited if c.state != "duplicate"} if inherited else {}
         """The inherited claims that are not accounted for."""
         self.observed = False
         """Observe-only mode holds back no call for another."""

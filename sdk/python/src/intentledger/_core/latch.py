@@ -24,15 +24,10 @@ class Latch:
 
     def listen(self, listener: Callable[[Exception], object]) -> None:
         """It runs once: on the thread that sets the latch, or here if that has happened."""
-        once = [listener]
-
-        def run(cause: Exception) -> None:
-            try:
-                taken = once.pop()
-            except IndexError:
-                return
-            taken(cause)
-
-        self._listeners.append(run)
+        self._listeners.append(listener)
         if self.cause is not None:
-            run(self.cause)
+            try:
+                self._listeners.remove(listener)
+            except ValueError:  # The other thread has taken it.
+                return
+            listener(self.cause)

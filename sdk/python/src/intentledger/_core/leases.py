@@ -22,19 +22,28 @@ _LONGEST_SLEEP = 0.5  # A timer stands still while the machine is suspended.
 RENEW_TIMEOUT = 5.0  # Bounds the batches out at a node that is alive but does not answer.
 
 
+def _is_held() -> bool:
+    return True
+
+
 class Lease:
+    __slots__ = ("confirmed", "holder", "length", "on_lost", "ref", "renew_every", "tries")
+
     def __init__(self, ref: pb.Attempt, length: float, sent: float, on_lost: Callable[[Exception], None]) -> None:
         self.ref, self.length = ref, length
         self.on_lost: Callable[[Exception], None] | None = on_lost
         """None once it is over, so that the attempt's memory is freed at once, with no work for the collector."""
-        self.holder: Callable[[], object] = lambda: True
+        self.holder: Callable[[], object] = _is_held
         """A weak reference to the caller's attempt. One that is dropped can never be finished or released."""
         self.confirmed = sent
         """When the last request that the ledger honoured was sent. The lease holds for its length from then."""
         self.tries = 0
         # Most of a lease is left for finding another node. A short one needs a larger share of itself.
         self.renew_every = length / 4 if length < _SHORT else min(length / 3, 10)
-        self.resend_after = min(max(length / 10, 4 * TICK), 1)
+
+    @property
+    def resend_after(self) -> float:
+        return min(max(self.length / 10, 4 * TICK), 1)
 
     def holds(self) -> bool:
         """Safe on any thread. It is no guarantee: the process may pause right after."""

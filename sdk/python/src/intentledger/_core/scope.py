@@ -8,6 +8,7 @@ from typing import Any, Self, TypeVar
 
 from .._tracing import Waits
 from ..errors import LedgerError
+from .inbox import soon
 
 T = TypeVar("T")
 
@@ -17,6 +18,8 @@ GRACE = 2.0
 
 class Interruption:
     """As `asyncio.timeout`, with no timer: once its loop calls `cut`, the body is cancelled and raises the cause."""
+
+    __slots__ = ("_cancelling", "_cause", "_task", "loop")
 
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
@@ -29,17 +32,34 @@ class Interruption:
             self._cause = cause
             self._task.cancel()
 
+    def cut_soon(self, cause: Exception) -> None:
+        """Safe on any thread."""
+        soon(self.loop, self.cut, cause)
+
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, kind: object, *_: object) -> None:
+    def __exit__(self, kind: object, _error: object, _trace: object) -> None:
         task, self._task = self._task, None
         if task and self._cause and task.uncancel() <= self._cancelling and kind is asyncio.CancelledError:
             raise self._cause from None
 
 
+class _Waiting(Interruption):
+    """What a scope does when it is cancelled during a wait."""
+
+    __slots__ = ("linger", "scope")
+    linger: float
+    scope: "Scope"
+
+    def __call__(self) -> None:
+        self.loop.call_later(self.linger, self.cut, self.scope.cause)
+
+
 class Scope:
     """The lifetime of one call into the SDK. One task at a time waits in it."""
+
+    __slots__ = ("_on_cancel", "cause", "waits")
 
     def __init__(self, waits: Waits | None = None) -> None:
         self.waits = waits
@@ -66,8 +86,10 @@ class Scope:
 
     async def wait(self, work: Awaitable[T], linger: float = 0) -> T:
         """Awaits `work`, but raises the cause `linger` seconds after a cancellation."""
-        with Interruption() as body:
-            self.on_cancel(lambda: body.loop.call_later(linger, body.cut, self.cause))
+        with _Waiting() as body:
+            body.scope, body.linger, self._on_cancel = self, linger, body
+            if self.cause is not None:
+                body()
             try:
                 return await work
             finally:
