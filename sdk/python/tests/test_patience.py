@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from intentledger import Busy, Claim, DeadlineExceeded, Parked, Unresolved
-from intentledger._core import step
+from intentledger._core import deadline
 from intentledger._core.cluster import Cluster
 from intentledger._core.scope import Scope
 from intentledger._core.wait import Wait
@@ -49,7 +49,8 @@ def test_a_claim_uses_up_an_attempt_s_patience_only_once():
 def test_an_attempt_that_hangs_gives_up_its_step_unless_it_has_asked_for_no_deadline(
     ledger, task, monkeypatch, stated, ends
 ):
-    monkeypatch.setattr(step, "DEFAULT_DEADLINE", 2, raising=False)
+    monkeypatch.setattr(deadline, "DEFAULT_DEADLINE", 2)
+    monkeypatch.setattr(deadline, "_NEAR", 0.5)  # So it has no timer at first.
     hung = ledger.begin(task, "book", lease=1, **stated)
     with nullcontext() if ends else pytest.raises(Busy):
         ledger.begin(task, "book", patience=30 if ends else 5, deadline=60)
