@@ -1,14 +1,15 @@
-import { MessageChannel, type MessagePort, receiveMessageOnPort, Worker } from "node:worker_threads";
+import { MessageChannel, type MessagePort, receiveMessageOnPort } from "node:worker_threads";
 import { create, isMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 import type { Codec } from "./codec.js";
 import { isCode, LedgerError, messageOf } from "./errors.js";
 import { type ImportRequest, Review } from "./gen/intentledger/v1/review_pb.js";
 import { ErrorSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
+import { joinNetworkThread } from "./network.js";
 import type { Probe } from "./probe.js";
 import { errorOf } from "./refusal.js";
 import { onAbort, type Signal, Stop } from "./signals.js";
 import { Table } from "./table.js";
-import { batching, type LeaseOrder, type Notice, type OpInit, type Question, type Reply, type Request, type Settings, type Start } from "./thread/messages.js";
+import { batching, type LeaseOrder, type Notice, type OpInit, type Question, type Reply, type Request, type Settings } from "./thread/messages.js";
 
 export type Method = OpInit["case"];
 export type RequestOf<M extends Method> = Extract<OpInit, { case: M }>["value"];
@@ -34,8 +35,9 @@ export class Bridge {
   readonly started = new Stop();
   /** While a test has the client frozen: the sending and hearing that is put off. */
   #putOff: (() => void)[] | undefined;
-  readonly #thread: Worker;
   readonly #port: MessagePort;
+  /** Settles once the thread has closed this client's connections. */
+  readonly #left: Promise<void>;
   readonly #post: (request: Request) => void;
   readonly #closed = new Stop();
   readonly #waiting = new Table<number, (reply: Reply) => void>();
@@ -52,10 +54,11 @@ export class Bridge {
     const post = batching(port1);
     this.#post = (request) => (this.#putOff ? this.#putOff.push(() => post(request)) : post(request));
     port1.on("message", (notices: Notice[]) => this.#hear(notices)).unref();
-    // The program's own flags, such as --input-type or a loader, are not meant for this thread.
-    const workerData: Start = { settings, port: port2 };
-    this.#thread = new Worker(new URL("./thread/main.js", import.meta.url), { workerData, transferList: [port2], execArgv: [] });
-    this.#thread.on("error", (error) => this.#fail(`the SDK's network thread failed: ${messageOf(error)}`)).unref();
+    const leave = joinNetworkThread({ settings, port: port2 }, (error) => {
+      this.#fail(`the SDK's network thread failed: ${messageOf(error)}`);
+      port1.close();
+    });
+    this.#left = new Promise((resolve) => port1.once("close", resolve)).then(leave);
   }
 
   /** Aborts when the client is closed. */
@@ -131,7 +134,7 @@ export class Bridge {
 
   async close(): Promise<void> {
     this.#fail("the client is closed");
-    await this.#thread.terminate();
+    await this.kill();
   }
 
   /** For tests: from now on the client's code sends nothing and hears nothing. */
@@ -145,10 +148,10 @@ export class Bridge {
     for (const resume of putOff) resume();
   }
 
-  /** For tests: ends a frozen client, and leaves all that waits on it waiting. */
+  /** Closes the client's connections. By itself it is for tests: it ends a frozen client, and leaves all that waits on it waiting. */
   async kill(): Promise<void> {
-    this.#port.close();
-    await this.#thread.terminate();
+    this.#port.postMessage([{ kind: "close" }] satisfies Request[]);
+    await this.holding(this.#left);
   }
 
   async #ask(request: Question, { signal, idle }: SendOptions): Promise<Reply> {
@@ -186,7 +189,6 @@ export class Bridge {
     this.started.abort();
     this.#closed.abort(new LedgerError("closed", message));
     this.#hear([...this.#waiting.keys()].map((id) => ({ kind: "reply", id, failure: { code: "closed", message } })));
-    this.#port.close();
   }
 }
 

@@ -79,12 +79,19 @@ export class Cluster {
   #mixed: LedgerError | undefined;
   #changed = new Stop();
   #nextLook: NodeJS.Timeout | undefined;
+  readonly #sweeps = setInterval(() => this.#sweep(), SWEEP_MS);
+  #closed = false;
 
   constructor(private readonly settings: Settings) {
     this.#seeds = settings.seeds.map((addr) => new Node(addr, true));
     this.#nodes = new Map(this.#seeds.map((seed) => [seed.addr, seed]));
-    setInterval(() => this.#sweep(), SWEEP_MS);
     this.#look(0);
+  }
+
+  close(): void {
+    this.#closed = true;
+    for (const timer of [this.#sweeps, this.#nextLook, this.#nextDial]) clearTimeout(timer);
+    for (const link of [...this.#dials.values(), ...this.#up.map((node) => node.link)]) link?.fail(new Error("the client is closed"));
   }
 
   /** The task's leader if that has a link, or else the home. Every second try goes elsewhere. */
@@ -201,7 +208,7 @@ export class Cluster {
 
   #lookIn(ms: number): void {
     clearTimeout(this.#nextLook);
-    this.#nextLook = setTimeout(() => this.#look(ms), ms);
+    if (!this.#closed) this.#nextLook = setTimeout(() => this.#look(ms), ms);
   }
 
   /** Closes the links that did not pay, other than a home and a standby. Routes come with each dial, so stale ones cost the newest link. */
@@ -218,6 +225,7 @@ export class Cluster {
   }
 
   #dialNext(): void {
+    if (this.#closed) return;
     const [at, racks, isUp] = [now(), this.#racks(), this.#inUse().length > 0];
     const needsStandby = racks.size < 2 && at >= Math.max(this.#standbyAt, this.#patientUntil) && (this.#standbyAt === 0 || this.#keepsStandby());
     const latest = Math.max(...[...this.#dials.keys()].map(({ dialledAt }) => dialledAt));

@@ -24,14 +24,18 @@ loopback.addAddress("::1", "ipv6");
 /** When each address was last the first one that a dial tried. */
 const triedAt = new Map<string, number>();
 
-/** The TLS session to resume with each node, by its origin. An agent keeps its own only as long as its link. */
-const sessions = new Map<string, Buffer>();
+/**
+ * For each client, the TLS session to resume with each node, by its origin. An agent keeps its own only as long as its link.
+ * No certificate is checked when a session is resumed, so a client must never get one from a client that trusts another CA.
+ */
+const sessionsOf = new WeakMap<Settings, Map<string, Buffer>>();
 
 /**
  * Looks a node up, which has no time limit: a silent name server takes 5 s to give way to the next. The address
  * that was tried longest ago goes first. A frozen node still accepts connections, so it would otherwise get every dial.
  */
-export async function locate(addr: string, { key, tls, ca, revoked }: Settings): Promise<Http> {
+export async function locate(addr: string, settings: Settings): Promise<Http> {
+  const { key, tls, ca, revoked } = settings;
   const colon = addr.lastIndexOf(":");
   const host = addr.slice(0, colon).replace(/^\[|\]$/g, "");
   const port = Number(addr.slice(colon + 1));
@@ -43,10 +47,12 @@ export async function locate(addr: string, { key, tls, ca, revoked }: Settings):
   if (found[0]) triedAt.set(`${found[0].address} ${port}`, now());
   const lookup: net.LookupFunction = (_host, _options, answer) => setImmediate(answer, null, found);
   const origin = `${tls ? "https" : "http"}://${addr}`;
+  const sessions = sessionsOf.get(settings) ?? new Map<string, Buffer>();
+  sessionsOf.set(settings, sessions);
   const session = sessions.get(origin);
   const checkServerIdentity = checkIdentity.bind(null, revoked);
   const agent = new (tls ? https : http).Agent({ keepAlive: true, ca, checkServerIdentity, rejectUnauthorized: true, lookup, autoSelectFamily: true, ...(session && { session }) });
-  return new Http(agent, origin, key, { host, port, lookup, autoSelectFamily: true, noDelay: true });
+  return new Http(agent, origin, key, sessions, { host, port, lookup, autoSelectFamily: true, noDelay: true });
 }
 
 /** Its agent keeps idle connections, so a link's first call and its stream share one handshake. */
@@ -55,6 +61,7 @@ export class Http {
     readonly agent: http.Agent,
     private readonly origin: string,
     private readonly key: string,
+    private readonly sessions: Map<string, Buffer>,
     private readonly target: net.NetConnectOpts,
   ) {}
 
@@ -108,7 +115,7 @@ export class Http {
     const sent = (this.agent instanceof https.Agent ? https : http).request(`${this.origin}/${procedure}`, options).on("error", () => undefined);
     return sent.on("socket", (socket) => {
       if (sent.reusedSocket || !(socket instanceof TLSSocket)) return;
-      socket.on("session", (session: Buffer) => sessions.set(this.origin, session));
+      socket.on("session", (session: Buffer) => this.sessions.set(this.origin, session));
       if (socket.authorized) return;
       // A request that is written during the handshake can go out although the certificate is refused, and it holds the key.
       socket.cork();

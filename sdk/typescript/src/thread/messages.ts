@@ -47,9 +47,10 @@ export type Request =
   | ({ kind: "review"; id: number } & ReviewCall)
   | { kind: "connect"; id: number }
   | { kind: "abandon"; id: number }
-  | { kind: "drop"; lease: number };
+  | { kind: "drop"; lease: number }
+  | { kind: "close" };
 
-export type Question = Exclude<Request, { kind: "abandon" | "drop" }>;
+export type Question = Exclude<Request, { kind: "abandon" | "drop" | "close" }>;
 
 export interface Reply {
   kind: "reply";

@@ -48,6 +48,11 @@ export class Renewer {
     this.#leases.delete(id);
   }
 
+  close(): void {
+    this.#leases.clear();
+    clearTimeout(this.#timer);
+  }
+
   /** Waits until the lease is fresh for over `leastMs`, and says for how much longer. It returns nothing if the signal aborts first. */
   async confirm(id: number, leastMs: number, signal: Signal): Promise<number | undefined> {
     while (!signal.aborted) {

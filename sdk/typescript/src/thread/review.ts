@@ -11,9 +11,9 @@ const RETRY_EVERY_MS = 100;
 const FINAL = [CODES.invalid_argument, CODES.not_found, CODES.failed_precondition, CODES.permission_denied];
 
 /** Sends a request until it has a final answer, which may be an error. */
-export async function callReview(cluster: Cluster, { retryMs }: Settings, { method, task, request }: ReviewCall, signal?: Signal): Promise<Pick<Reply, "answer" | "failure">> {
+export async function callReview(cluster: Cluster, { retryMs }: Settings, { method, task, request }: ReviewCall, signal: Signal): Promise<Pick<Reply, "answer" | "failure">> {
   let message = "no node answered";
-  for (let tries = 0, until = now() + retryMs; now() < until && !signal?.aborted; tries++) {
+  for (let tries = 0, until = now() + retryMs; now() < until && !signal.aborted; tries++) {
     if (tries > 0) await sleep(RETRY_EVERY_MS);
     const answer = await cluster.pick(task, tries)?.call(Review.method[method], request, signal);
     if (!answer) continue;
@@ -23,8 +23,8 @@ export async function callReview(cluster: Cluster, { retryMs }: Settings, { meth
   return { failure: { code: "unavailable", message } };
 }
 
-export async function importEffect(cluster: Cluster, settings: Settings, effect: ImportRequest): Promise<Pick<Reply, "verdict" | "failure">> {
-  const { answer, failure } = await callReview(cluster, settings, { method: "import", task: effect.task, request: effect });
+export async function importEffect(cluster: Cluster, settings: Settings, effect: ImportRequest, signal: Signal): Promise<Pick<Reply, "verdict" | "failure">> {
+  const { answer, failure } = await callReview(cluster, settings, { method: "import", task: effect.task, request: effect }, signal);
   if (isMessage(answer, ImportResponseSchema)) return { verdict: answer.verdict };
   if (!isMessage(answer, ErrorSchema)) return { failure };
   return answer.refusal?.reason === Reason.CLOSED ? { verdict: "task_closed" } : { failure: { code: "invalid", message: answer.message } };
