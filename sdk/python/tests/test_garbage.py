@@ -19,7 +19,7 @@ def no_collector():
 
 
 def test_a_finished_attempt_is_freed_without_the_collector(ledger, task, bank, no_collector):
-    protect = il.protect(provider=bank.provider, intent=lambda card: il.Intent("payment", card), name="charge")
+    protect = il.protect(provider=bank.provider, intent=lambda card: il.Intent("fee", card), name="charge")
 
     @protect
     def charge(grant, card):
