@@ -126,6 +126,17 @@ test("a name with several addresses moves on from one that accepts connections a
   assert.equal((await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program], { env })).stdout, "done\n");
 });
 
+test("a closed client renews and dials no more, and the others on its thread go on", async (t) => {
+  const { step } = await trip();
+  const front = await proxy(t);
+  const closed = new Ledger({ addrs: front.addr });
+  await closed.begin({ ...step, leaseMs: 1_000 });
+  await closed.close();
+  const dialled = front.connections;
+  assert.equal(await ledger.run(step, (attempt) => attempt.epoch), 2);
+  assert.equal(front.connections, dialled);
+});
+
 test("a long wait keeps its connection", async (t) => {
   const { step } = await trip();
   const front = await proxy(t);
@@ -169,6 +180,8 @@ test("keys and certificates", async (t) => {
   for (const [options, message] of cases) await assert.rejects(connect(t, options).getTask("t"), { code: "denied", message });
   await assert.rejects(connect(t, { addrs, caFile }).connect(), { code: "denied" });
   await connect(t, { addrs, caFile, key }).connect();
+  // That client's session is not resumed by one that trusts another CA, though they share a thread.
+  await assert.rejects(connect(t, { addrs, key, caFile: join(dir, "theirs/ca.crt") }).connect(), { code: "denied", message: /certificate/ });
 
   const resumed: boolean[] = [];
   const [cert, privateKey] = ["node.crt", "node.key"].map((name) => readFileSync(join(dir, "ours/nodes/127.0.0.1", name)));
