@@ -232,7 +232,10 @@ export class Cluster {
     const urgentTurnMs = !isUp && this.#handshakeAt < latest ? CONNECT_TURN_MS * 2 ** (this.#dials.size - 1) : URGENT_DIAL_TURN_MS * this.#dials.size;
     const usualTurnMs = needsStandby || !isUp ? Math.min(urgentTurnMs, DIAL_TURN_MS) : DIAL_TURN_MS;
     const turnMs = at < this.#patientUntil ? PATIENT_DIAL_TURN_MS * this.#dials.size : usualTurnMs;
-    if (at < latest + turnMs) return this.#dialIn(latest + turnMs - at);
+    if (at < latest + turnMs) {
+      this.#dialIn(latest + turnMs - at);
+      return;
+    }
     const wanted = [...this.#nodes.values()].filter((node) => {
       const hurry = !isUp && node.known && node.failure?.code !== "denied";
       if (node.link || this.#dials.has(node) || at < node.dialledAt + (hurry ? REDIAL_MS / 2 : node.pauseMs)) return false;
