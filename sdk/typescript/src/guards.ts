@@ -30,6 +30,13 @@ interface Running {
   readonly asks: Promise<void>[];
 }
 
+/** An approved call, or an item of one. `ask` is from `askOf`. */
+interface Unmade {
+  readonly name: string;
+  readonly ask: string;
+  readonly terms: string;
+}
+
 /** The ledger's limit on the calls of a question. */
 const MAX_CALLS = 256;
 
@@ -41,8 +48,10 @@ const running = new AsyncLocalStorage<Running>();
 export class Guards {
   /** Names the calls that the step's approval covers. */
   readonly #approved: string[];
-  /** By `askOf`, the terms of those of them that have no effect yet. */
-  readonly #unmade: Map<string, string>;
+  /** Those of them that have no effect yet. */
+  #unmade: readonly Unmade[];
+  /** Those of them whose guards have found their yes in this attempt. */
+  readonly #passed = new Set<string>();
   /** An attempt asks only one question, so that no approval can be taken for the answer to another. */
   #asking: Promise<never> | undefined;
 
@@ -55,8 +64,8 @@ export class Guards {
     private readonly line: Line,
   ) {
     const memo = begun.paused.find(({ id }) => id === life.step.approval)?.memo;
-    const { approved, unmade } = ((memo && json.decode(memo)) ?? {}) as { approved?: unknown; unmade?: Record<string, string> };
-    this.#unmade = new Map(Object.entries(unmade ?? {}));
+    const { approved, unmade } = ((memo && json.decode(memo)) ?? {}) as { approved?: unknown; unmade?: unknown };
+    this.#unmade = Array.isArray(unmade) ? (unmade as Unmade[]) : [];
     this.#approved = Array.isArray(approved) ? approved.map(String) : [];
   }
 
@@ -76,7 +85,9 @@ export class Guards {
 
   /** Notes that a call has got its effect. */
   made(slot: Slot): void {
-    if (this.#unmade.size > 0) this.#unmade.delete(askOf(slot));
+    if (this.#unmade.length === 0) return;
+    const made = askOf(slot);
+    this.#unmade = this.#unmade.filter(({ ask }) => ask !== made);
   }
 
   async pause(key: string): Promise<never> {
@@ -97,8 +108,10 @@ export class Guards {
     const name = sha256(JSON.stringify([key, ...slots.map((slot) => digestOf(slot, slot.intent, slot.terms))]));
     if (!this.#approved.includes(name)) {
       await this.#refuseIfOutdated(guard);
-      await (this.#asking ??= this.#pause(key, guard.plans, slots, [...this.#approved, name]));
+      const unmade = slots.slice(0, MAX_CALLS).map((slot) => ({ name, ask: askOf(slot), terms: termsOf(slot) }));
+      await (this.#asking ??= this.#pause(key, guard.plans, unmade, [...this.#approved, name]));
     }
+    this.#passed.add(name);
     guard.flight.approved = slots[0];
   }
 
@@ -115,12 +128,12 @@ export class Guards {
     }
   }
 
-  async #pause(key: string, asked: readonly Plan[], slots: readonly Slot[], approved: readonly string[]): Promise<never> {
+  async #pause(key: string, asked: readonly Plan[], added: readonly Unmade[], approved: readonly string[]): Promise<never> {
     const { life } = this;
-    for (const slot of slots) this.#unmade.delete(askOf(slot));
-    const others = [...this.#unmade.values()].map((terms) => ({ claim: fromJsonString(ClaimRequestSchema, terms) }));
-    const unmade = Object.fromEntries([...this.#unmade, ...slots.slice(0, MAX_CALLS).map((slot) => [askOf(slot), termsOf(slot)] as const)]);
-    const memo = approved.length > 0 ? json.encode({ approved, unmade }) : undefined;
+    // A new price takes the old one's place. A second choice leaves the first listed, since a retry makes that again.
+    const kept = this.#unmade.filter(({ name, ask }) => this.#passed.has(name) || !added.some((call) => call.ask === ask));
+    const others = kept.map(({ terms }) => ({ claim: fromJsonString(ClaimRequestSchema, terms) }));
+    const memo = approved.length > 0 ? json.encode({ approved, unmade: [...kept, ...added] }) : undefined;
     const { turn } = await life.fly(undefined, async (flight) => {
       await this.journal.flush(flight);
       // The calls beside it are named too, or the ledger would take one that overtakes it for a change of mind.

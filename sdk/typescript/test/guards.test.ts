@@ -178,3 +178,16 @@ test("a declined call is still held to its amount after a later yes", async () =
   await assert.rejects(run(frozen, { approval }), { code: "unmet" });
   await assert.rejects(run(work((grant) => (grant.charged(900), hotel.book(grant))), { approval }), { code: "stale" });
 });
+
+test("a declined call cannot spend the yes of a dearer one in its slot", async () => {
+  const { hotel, asking, run } = await open();
+  const frozen = () => Promise.reject(new Declined("frozen"));
+  const work = (call: Effect<string>["call"]) => (a: Attempt) =>
+    a.perform(asking("inn", { call })).catch((error: unknown) => {
+      if (!(error instanceof LedgerError) || error.code !== "not_performed") throw error;
+      return a.perform(asking("ritz", { amount: 900, call: frozen }));
+    });
+  const { approval } = await questionOf(run(work(frozen), { approval: (await questionOf(run(work(frozen)))).approval }));
+  await assert.rejects(run(work(frozen), { approval }), { code: "not_performed" });
+  await assert.rejects(run(work((grant) => (grant.charged(900), hotel.book(grant))), { approval }), { code: "stale" });
+});

@@ -9,10 +9,10 @@ run is taken to bring the oldest one that it could have, and no later question g
 
 import xxhash
 
-from .._core.approvals import memo_of_yeses
+from .._core.approvals import yeses
 from .._core.attempt import KEY_PREFIX, AttemptState
 from .._core.scope import Scope
-from .._core.step import OLDEST_VIEW
+from .._core.step import OLDEST_VIEW, pause
 from . import pauses
 
 _RECORD_OF_0_6 = f"{KEY_PREFIX}approval"
@@ -39,4 +39,4 @@ class Approval:
         """Returns the id of the new question."""
         if not self.is_stated:
             a.seen = self._first_view
-        return await pauses.pause(a, scope, self._key, (), memo_of_yeses(a))
+        return await pause(a, scope, self._key, (), *yeses(a))
