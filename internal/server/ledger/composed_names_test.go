@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,5 +67,30 @@ func TestARefundsKeyIsOneInBothForms(t *testing.T) {
 	}
 	if !strings.HasPrefix(answer, "exists [F ") {
 		t.Errorf("the second refund is %s", answer)
+	}
+}
+
+func TestAReportedOrRemadeRefundIsOneInBothForms(t *testing.T) {
+	refund := func(name, key string) []string {
+		return []string{"begin " + name + " a", "claim " + name + "/1 " + name + " payment for=refund amount=20 key=" + key, "commit " + name + "/1 " + name + " finish"}
+	}
+	reported := func(key string) []string { return []string{"report P CONFIRMED for=refund amount=20 key=" + key} }
+	for name, lines := range map[string]func(first, second string) []string{
+		"reported twice":      func(first, second string) []string { return slices.Concat(reported(first), reported(second)) },
+		"made, then reported": func(first, second string) []string { return slices.Concat(refund("F", first), reported(second)) },
+		"made again after it failed": func(first, second string) []string {
+			return slices.Concat(refund("F", first), []string{"report F ENDED"}, refund("G", second))
+		},
+	} {
+		end := func(first, second string) string {
+			s := newScript(newReplica(t, nil))
+			for _, line := range slices.Concat([]string{"begin pay a", "claim pay/1 P payment for=charge cur=usd amount=300", "commit pay/1 P finish"}, lines(first, second)) {
+				s.line(strings.Fields(line))
+			}
+			return strings.ReplaceAll(s.line([]string{"standing"})+s.line([]string{"listed"}), decomposed, composed)
+		}
+		if got, want := end(decomposed, composed), end(composed, composed); got != want {
+			t.Errorf("%s: the task ends as\n%s\nand with one form as\n%s", name, got, want)
+		}
 	}
 }

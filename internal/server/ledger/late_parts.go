@@ -38,7 +38,7 @@ func (t rulebook) leavesOutAPart(sale *claim) bool {
 func (x *call) dropEchoOf(late *claim) {
 	id, sale := string(idIn(x.payload(late.receipt))), x.heir(x.baseOf(late))
 	echo := firstThat(x.partsOf(sale), func(part *claim) bool {
-		return part.at > late.at && part.madeOutside() && !part.failed() && part.stated.key == id &&
+		return part.at > late.at && part.madeOutside() && !part.failed() && sameKey(part.stated.key, id) &&
 			moveOf(part.purpose(), part.details().own) == moveOf(late.purpose(), late.details().own)
 	})
 	if echo == nil || id == "" {

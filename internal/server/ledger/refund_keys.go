@@ -59,8 +59,11 @@ func (t rulebook) partWithKey(sale *claim, terms *v1.Terms) *claim {
 }
 
 func (c *claim) hasKey(followUp *v1.Terms) bool {
-	return c.purpose() == followUp.Purpose && composedForm(c.stated.key) == composedForm(followUp.Key)
+	return c.purpose() == followUp.Purpose && sameKey(c.stated.key, followUp.Key)
 }
+
+// sameKey takes café for one key, whether it is spelled with one character or with two.
+func sameKey(a, b string) bool { return a == b || composedForm(a) == composedForm(b) }
 
 // madeWithKey returns the part that has made a follow-up's call and has not failed, or nil. counted says that the task's payments
 // have it in them, so that it can be handed out. A refund of an earlier sale may have gone with that.

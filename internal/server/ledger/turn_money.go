@@ -44,7 +44,7 @@ func (u *turn) judgeAfterPlanned(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 		return claimGranted
 	}
 	var first *stated // The call that has the key already.
-	if i := slices.IndexFunc(p.calls, func(call *stated) bool { return call.purpose == r.Terms.Purpose && call.key == r.Terms.Key }); i >= 0 {
+	if i := slices.IndexFunc(p.calls, func(call *stated) bool { return call.purpose == r.Terms.Purpose && sameKey(call.key, r.Terms.Key) }); i >= 0 {
 		first = p.calls[i]
 	} else if part := u.partOnRecord(p, r.Terms); part != nil && !part.failed() {
 		first = part.stated
