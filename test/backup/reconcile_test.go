@@ -281,3 +281,20 @@ func TestEveryPlantedLineIsFound(t *testing.T) {
 		t.Logf("%d lines, in tasks of %d, took %v and %v of CPU", *statementLines, perTask, time.Since(began), r.cmd.ProcessState.UserTime())
 	}
 }
+
+func TestAForgottenCancellationThatFailedUsesUpItsKey(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, localcluster.Options{Nodes: 1}), t.TempDir()
+	room := old.sell("trip", "book", client.Effect{Amount: 300, Purpose: client.Book}, `"H-1"`).Claim
+	old.backUp(dir)
+
+	s := restore(t, dir, localcluster.Options{Nodes: 3})
+	const statement = "id,purpose,of,amount,status\nH-1,book,,300,paid\nC-1,cancel,H-1,300,failed\n"
+	s.reconcile(statement).want(1, "1 match")
+	s.reconcile(statement, "--apply").want(0, "Put right: 1.")
+	s.reconcile(statement, "--apply").want(0, "2 match")
+	now := read(t, s.api.Review.FindClaim, &v1.FindClaimRequest{Token: room.Token}).Claim
+	if now.State != v1.ClaimState_CLAIM_STATE_DUPLICATE || client.CancelKey(now) == client.CancelKey(room) {
+		t.Errorf("the room is %v, and its next cancellation has the key %s", now.State, client.CancelKey(now))
+	}
+}

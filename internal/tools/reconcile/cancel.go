@@ -170,7 +170,7 @@ func (x fixer) cancel(ctx context.Context, f *Finding) error {
 		return err
 	}
 	finding := &v1.Finding{Token: s.lastPart, Outcome: v1.Outcome_OUTCOME_CANCELLED, CoversAmendments: new(true), MadeAtMs: x.cancelledAtMs(f.Line), FromStatement: true}
-	if l := f.Line; l.purpose == purposeCancel && l.Amount != nil && !x.awaitsFollowUp(f) {
+	if l := f.Line; l.purpose == purposeCancel && l.status != failed && l.Amount != nil && !x.awaitsFollowUp(f) {
 		switch fee := s.paid + *l.Amount; {
 		case s.doubtsFee(fee):
 			finding.CoversAmendments = new(false) // The ledger then lists it as unproven.
@@ -183,6 +183,10 @@ func (x fixer) cancel(ctx context.Context, f *Finding) error {
 	now, err := x.settle(ctx, f, finding)
 	if err == nil && now.State != v1.ClaimState_CLAIM_STATE_COMPENSATED {
 		return unfit{fmt.Errorf("the claim is still %s; if its provider has cancelled it unasked, report that it ended", stateOf(now))}
+	}
+	if err == nil && f.Line.status == failed { // The sale is then listed, as it was before the restore.
+		failure := &v1.ReportRequest{Task: x.taskOf(f), Token: s.lastPart, Outcome: v1.Report_REPORT_UNDO_FAILED, Receipt: x.receipt(f.Line)}
+		_, err = ask(ctx, x.options, x.options.Client.Ledger.Report, failure)
 	}
 	if err == nil && !finding.GetCoversAmendments() {
 		f.Why += "; a part of it is pending, so it is listed with no fee"

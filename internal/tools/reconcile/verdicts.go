@@ -192,7 +192,6 @@ func (c *Comparison) doubtAboutFix(f *Finding) string {
 	}
 	onlyByID, until := l.Token != one.Token, c.options.Until
 	repriced := f.Fix == Confirm && one.GetAmount() != 0 && !one.hasAmount(l)
-	wouldNotGo := func(part *call) bool { return part.State == duplicate }
 	switch {
 	case onlyByID && !until.IsZero() && one.ClaimedAtMs >= until.UnixMilli():
 		return "the call is from after --until, so the line may be an earlier try with its id"
@@ -202,10 +201,16 @@ func (c *Comparison) doubtAboutFix(f *Finding) string {
 		return fmt.Sprintf("it has %d for a call of %d, and neither a token nor a purpose to show that it is that call", *l.Amount, *one.Amount)
 	case repriced && tenTimesOff(*l.Amount, *one.Amount):
 		return fmt.Sprintf("it has %d for a call of %d; check --decimals, or settle the call by hand", *l.Amount, *one.Amount)
-	case f.Fix == Cancel && (wouldNotGo(one) || slices.ContainsFunc(c.followUps[one.sale()], wouldNotGo)):
+	case f.Fix == Cancel && c.wouldNotGo(one):
 		return "its provider has refused or failed a cancellation of this sale, which may be this one"
 	}
 	return ""
+}
+
+// wouldNotGo reports whether the ledger has a sale as standing in spite of a cancellation.
+func (c *Comparison) wouldNotGo(sale *call) bool {
+	isDuplicate := func(part *call) bool { return part.State == duplicate }
+	return isDuplicate(sale) || slices.ContainsFunc(c.followUps[sale.sale()], isDuplicate)
 }
 
 // twinOf returns a call that a follow-up's line may be, though they have no token or id in common, or nil.
@@ -297,6 +302,8 @@ func (c *Comparison) judgeCancellation(l *Line, sale *call) Finding {
 		return sale.finding(Differs, NoFix, "it has failed, and the ledger has this sale as cancelled")
 	case l.status == cancelled && !sale.saleIsCancelled() && shown == nil:
 		return sale.finding(Ambiguous, NoFix, "either the sale or its cancellation was cancelled, and the ledger has the sale as standing")
+	case l.status == failed && c.held && shown == nil && sale.wasMade() && !sale.saleIsCancelled() && !sale.Ended && !c.wouldNotGo(sale):
+		return sale.finding(Differs, Cancel, "this cancellation has failed, and the ledger would give the next one the same key")
 	case l.status != made:
 		return match
 	case len(failures) > 0:
