@@ -81,3 +81,13 @@ def test_a_step_in_another_process_than_its_codec_is_refused(task):
         with pytest.raises(WorkflowFailureError) as failure:
             asyncio.run(run_twice(task, check_in, activity_executor=pool, shared_state_manager=shared))
     assert "ThreadPoolExecutor" in failure.value.cause.cause.message
+
+
+def test_a_pending_result_says_so_through_a_codec(ledger, task):
+    @activity.defn(name="check_in")
+    @as_step(ledger, task=task, step="check in")
+    def check_in(trip: str):
+        return [il.Pending("debit-1")]
+
+    results = asyncio.run(run_twice(task, check_in, activity_executor=ThreadPoolExecutor(1)))
+    assert results == [[{"pending": "debit-1"}]] * 2

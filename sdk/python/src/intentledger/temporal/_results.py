@@ -69,7 +69,7 @@ def restored(stored: Any) -> Any:
 async def astorable(result: Any) -> Any:
     if (worker := _of_worker.get()) is None:
         return _as_json(result)
-    encoded = Payloads(payloads=await worker.codec.encode(activity.payload_converter().to_payloads([result])))
+    encoded = Payloads(payloads=await worker.codec.encode(activity.payload_converter().to_payloads([_tagged(result)])))
     return {_PAYLOAD: Payload(metadata={"encoding": _ENCODED}, data=encoded.SerializeToString()).SerializeToString()}
 
 
@@ -90,7 +90,7 @@ def _as_json(result: Any) -> Any:
     if _is_plain(result):
         return result
     try:
-        (payload,) = activity.payload_converter().to_payloads([result])
+        (payload,) = activity.payload_converter().to_payloads([_tagged(result)])
     except (TypeError, ValueError, RuntimeError):  # The try must not fail for this after its bookings are made.
         return result
     if payload.metadata.get("encoding") == b"json/plain" and len(payload.metadata) == 1:
@@ -98,6 +98,15 @@ def _as_json(result: Any) -> Any:
             encode(as_json := json.loads(payload.data))
             return as_json
     return {_PAYLOAD: payload.SerializeToString()}
+
+
+def _tagged(value: Any) -> Any:
+    """Temporal's converter would write a Pending as it writes any dataclass, with no word of what it is."""
+    if type(value) is dict:
+        return {key: _tagged(part) for key, part in value.items()}
+    if type(value) in (list, tuple):
+        return type(value)(map(_tagged, value))
+    return {"pending": value.receipt} if isinstance(value, Pending) else value
 
 
 def _is_plain(value: Any) -> bool:
