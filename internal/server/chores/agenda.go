@@ -33,6 +33,14 @@ func (g *agenda[T]) clear(a *alarm[T]) {
 	}
 }
 
+// first returns the value of the earliest alarm, if that is due.
+func (g *agenda[T]) first(now time.Duration) (value T, due bool) {
+	if len(g.heap) == 0 || g.heap[0].at > now {
+		return value, false
+	}
+	return g.heap[0].value, true
+}
+
 // ring clears up to limit alarms that are due and passes on their values, earliest first.
 func (g *agenda[T]) ring(now time.Duration, limit int, visit func(T)) {
 	for rung := 0; rung < limit && len(g.heap) > 0 && g.heap[0].at <= now; rung++ {

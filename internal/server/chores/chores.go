@@ -28,6 +28,8 @@ type Source interface {
 	Settings(p Provider) *v1.SetProviderRequest
 	// Claim is nil if the token is unknown. The caller keeps the result. See wire.Offer for onlyCalledOff.
 	Claim(task ledger.Key, token string) (claim *v1.Claim, onlyCalledOff bool)
+	// Watched reports whether a claim is VOID, and still to be rechecked.
+	Watched(task ledger.Key, token string) bool
 	// Moving reports whether a claim has changed in a way that is not committed yet. No worker may
 	// see it until then.
 	Moving(task ledger.Key, token string) bool

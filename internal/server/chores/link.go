@@ -39,6 +39,7 @@ type link struct {
 	provider Provider
 	bound    time.Duration // the late-call bound that its duties are planned by, or never
 	duties   int
+	dormant  dormant
 	calls    calls
 	usedAt   time.Duration
 
@@ -71,6 +72,7 @@ type link struct {
 
 func newLink(now time.Duration, p Provider) *link {
 	l := &link{provider: p, bound: never, calls: newCalls(now), onOffer: map[string]*duty{}, interval: calmInterval, reportAt: now + calmInterval}
+	l.dormant.bundles = map[time.Duration]*bundle{}
 	l.startAfresh()
 	return l
 }
@@ -143,7 +145,7 @@ func (l *link) startAfresh() {
 }
 
 func (l *link) idle(now time.Duration) bool {
-	return now-l.usedAt > linkIdle && l.duties == 0 && l.outage == nil && !l.sending && len(l.calls.startOf) == 0
+	return now-l.usedAt > linkIdle && l.duties+len(l.dormant.bundles) == 0 && l.outage == nil && !l.sending && len(l.calls.startOf) == 0
 }
 
 // due reports whether to announce now: at once if there is news, and otherwise at the owner's

@@ -31,6 +31,8 @@ func (*callers) Settings(chores.Provider) *v1.SetProviderRequest { return nil }
 
 func (*callers) Moving(ledger.Key, string) bool { return true }
 
+func (*callers) Watched(ledger.Key, string) bool { return true }
+
 func (c *callers) move(view ledger.ClaimView) {
 	c.tracker.Moved(c.now, 0, ledger.Key{Name: view.Token}, view)
 }

@@ -103,19 +103,11 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 	d.mayBeTaken = mayBeTaken
 	d.since = now - time.Duration(c.WaitedMs)*time.Millisecond
 	d.grantedAt = d.since - elapsed(c.ClaimedAtMs, c.MovedAtMs)
-	t.duties[claimKey{task, c.Token}] = d
-	if t.byTask[task] == nil {
-		t.byTask[task] = list.New()
-	}
-	d.inTask = t.byTask[task].PushBack(d)
-	if l.duties == 0 {
-		l.bound = t.boundOf(l.provider)
-	}
-	l.duties++
+	t.add(d)
 	switch job {
 	case jobWatch:
 		d.beginWatch(now, elapsed(c.MovedAtMs, unixMs), t.term)
-		t.sleep(d, d.nextRecheck(now))
+		t.rest(now, d, d.nextRecheck(now))
 	case jobPending:
 		d.firstCheck = millis(cmp.Or(t.src.Settings(l.provider).GetPendingCheckMs(), ledger.DefaultPendingCheckMs))
 		t.sleep(d, now+max(d.firstCheck-elapsed(c.MovedAtMs, unixMs), 0))
@@ -208,7 +200,7 @@ func (t *Tracker) Found(now time.Duration, task ledger.Key, f *v1.Finding) {
 	// A repeated finding, or one for an earlier offer, must not put off the present one.
 	if d.stage != asleep && id.offer == (stamp{t.term, d.serial}) {
 		d.mayBeOut = false
-		t.sleep(d, d.dueAgain(now, f.Outcome))
+		t.rest(now, d, d.dueAgain(now, f.Outcome))
 	}
 }
 
@@ -225,6 +217,7 @@ func (t *Tracker) Flush(now time.Duration) []*wire.Command {
 			delete(t.links, l.provider)
 			return true
 		}
+		t.openBundles(now, l)
 		if l.duties > 0 {
 			t.followBound(now, l)
 		}
@@ -283,6 +276,18 @@ func (t *Tracker) wake(now time.Duration, d *duty) {
 func (t *Tracker) sleep(d *duty, until time.Duration) {
 	d.link.take(d)
 	t.alarms.set(&d.alarm, until, d)
+}
+
+func (t *Tracker) add(d *duty) {
+	t.duties[claimKey{d.task, d.token}] = d
+	if t.byTask[d.task] == nil {
+		t.byTask[d.task] = list.New()
+	}
+	d.inTask = t.byTask[d.task].PushBack(d)
+	if d.link.duties == 0 {
+		d.link.bound = t.boundOf(d.link.provider)
+	}
+	d.link.duties++
 }
 
 func (t *Tracker) drop(d *duty) {

@@ -107,6 +107,11 @@ func (w *world) Claim(task ledger.Key, token string) (*v1.Claim, bool) {
 	return nil, false
 }
 
+func (w *world) Watched(task ledger.Key, token string) bool {
+	c := w.claims[token]
+	return c != nil && c.task() == task && c.State == void && c.watched
+}
+
 func (w *world) Moving(ledger.Key, string) bool { return false }
 
 func (w *world) Cancels(chores.Provider) wire.Cancels { return wire.Cancels_CANCELS_YES }

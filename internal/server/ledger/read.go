@@ -36,6 +36,14 @@ func (t *Task) Claim(token string) *v1.Claim {
 	return nil
 }
 
+// Watched reports whether a claim is VOID on the word of ABSENT, and still to be rechecked.
+func (t *Task) Watched(token string) bool {
+	t.enter()
+	defer t.leave()
+	c := t.findClaimByText(token)
+	return c != nil && c.state == void && c.flags.has(flagWatched)
+}
+
 // ClaimWithVersion is Claim for a person, who may answer it with a finding.
 func (t *Task) ClaimWithVersion(token string) *v1.Claim {
 	t.enter()

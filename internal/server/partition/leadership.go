@@ -82,6 +82,11 @@ func (l *leadership) Claim(task ledger.Key, token string) (c *v1.Claim, onlyCall
 	return c, onlyCalledOff
 }
 
+// Watched implements chores.Source.
+func (l *leadership) Watched(task ledger.Key, token string) bool {
+	return l.tasks.Get(task).Task.Watched(token)
+}
+
 // UnixMs implements chores.Source.
 func (l *leadership) UnixMs() int64 { return l.host.UnixMs() }
 

@@ -103,7 +103,11 @@ func (p *Partition) propose(q *call.Request) { p.proposeAs(call.Exempt, q) }
 // proposeOpening takes a Begin or a SetTask.
 func (p *Partition) proposeOpening(q *call.Request) {
 	e := p.tasks.Find(q.Task)
-	queued := p.proposeAs(classOfOpening(e, q), q)
+	class := classOfOpening(e, q)
+	if q.Backlog && class == call.NextStep { // It has no attempt to hold up, and brings its later steps along.
+		class = call.NewTask
+	}
+	queued := p.proposeAs(class, q)
 	if e == nil && queued && p.replica.Gathered() < fetchEarlyBelow {
 		p.AtHand(q) // This starts the fetch, if one is needed.
 	}

@@ -30,7 +30,7 @@ const (
 
 	// However delayed fresh work is, one task comes back for so many writes, and at a part of the full rate.
 	// That part is larger in an overload, which sheds fresh tasks too.
-	writesPerReturn, leastPartOfFull, partInOverload = 64, 8, 4
+	writesPerReturn, leastPartOfFull, partInOverload = 64, 16, 4
 	leastFullPerS                                    = 200
 	// The full rate follows an overload over about fullTicks. Later it grows by fasterFull in each tick in which it is the only limit.
 	fullTicks, fasterFull = 200, 1.001
