@@ -91,7 +91,7 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 	}
 	nodes.GrowFileTable(r.w.Workers * filesPerWorker)
 	if c.OwnsCollector {
-		r.collector = newCollector(r.w, max(c.Shard.Of, 1), c.StartAt)
+		r.collector = newCollector(r.w, max(c.Shard.Of, 1))
 	}
 	options, prefix := client.Options{Addrs: c.Addrs}, ""
 	if r.ownsNodes() {
@@ -121,6 +121,9 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 	}
 	if r.prober != nil {
 		defer r.prober.close()
+	}
+	if r.collector != nil {
+		r.collector.prepare(r.StartAt)
 	}
 	if err := r.awaitStart(ctx); err != nil {
 		return nil, err
