@@ -20,7 +20,9 @@ CAUSES = {
     "The rest": "",
 }
 
-traces = subprocess.run(["go", "tool", "pprof", "-traces", "-unit=ms", *sys.argv[1:]], capture_output=True, text=True, check=True).stdout
+traces = subprocess.run(
+    ["go", "tool", "pprof", "-traces", "-unit=ms", *sys.argv[1:]], capture_output=True, text=True, check=True
+).stdout
 times: Counter[str] = Counter()
 for trace in re.split(r"-+\+-+\n", traces)[1:-1]:
     _, ms, stack = re.split(r"(\d+)ms ", trace, maxsplit=1)

@@ -1,4 +1,7 @@
-"""Reads what bench/machines.sh has left on each machine. Any file may have been gzipped. Times are Unix times, by the first host's clock."""
+"""Reads what bench/machines.sh has left on each machine.
+
+Logs and reports may have been gzipped. The times of events and logs are Unix times, by the first host's clock.
+"""
 
 import base64
 import gzip
@@ -38,13 +41,24 @@ class Machine:
         self.name = folder.name
         self.samples: list[Json] = [json.loads(line) for line in read(folder / "samples.gz").splitlines()]
         ahead = self.samples[-1]["clock_ahead_s"]
-        self.events = [(float(at) - ahead, what) for at, what in (line.split(" ", 1) for line in read(folder / "events").splitlines())]
-        self.reports: dict[str, Json] = {path.name.split(".")[0].removeprefix("load-"): json.loads(read(path)) for path in folder.glob("load-*.json*")}
+        self.events = [
+            (float(at) - ahead, what)
+            for at, what in (line.split(" ", 1) for line in read(folder / "events").splitlines())
+        ]
+        self.reports: dict[str, Json] = {
+            path.name.split(".")[0].removeprefix("load-"): json.loads(read(path))
+            for path in folder.glob("load-*.json*")
+        }
         self.workloads: dict[str, Json] = {path.stem: json.loads(read(path)) for path in folder.glob("*.workload")}
         self.floors = {path.stem: [line.split() for line in read(path).splitlines()] for path in folder.glob("*.floor")}
         logs = {path.name.split(".")[0]: read(path).splitlines() for path in sorted(folder.glob("node-*.log*"))}
         self.nodes = list(logs)
-        entries = ((node, json.loads(line)) for node, lines in logs.items() for line in lines if line.startswith("{") and line.endswith("}"))
+        entries = (
+            (node, json.loads(line))
+            for node, lines in logs.items()
+            for line in lines
+            if line.startswith("{") and line.endswith("}")
+        )
         self.log = [Line(unix(entry["time"]) - ahead, node, self, entry["msg"], entry) for node, entry in entries]
 
     def between(self, start: float, end: float) -> list[Json]:
@@ -81,7 +95,7 @@ def counted_quantile(counts: Counter[float], share: float) -> float:
 
 
 def histogram(encoded: str) -> Counter[float]:
-    """Decodes one of a wayfarer report's histograms, which are in HdrHistogram's V2 format, into counts by milliseconds."""
+    """Decodes a wayfarer report's histogram, in HdrHistogram's V2 format, into counts by milliseconds."""
     data = zlib.decompress(base64.b64decode(encoded)[8:])
     digits = int.from_bytes(data[12:16])
     half = 1 << ((2 * 10**digits - 1).bit_length() - 1)  # Each doubling has so many slots.

@@ -91,7 +91,7 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 	}
 	nodes.GrowFileTable(r.w.Workers * filesPerWorker)
 	if c.OwnsCollector {
-		r.collector = newCollector(r.w, max(c.Shard.Of, 1))
+		r.collector = newCollector(r.w, r.processesHere(processes))
 	}
 	options, prefix := client.Options{Addrs: c.Addrs}, ""
 	if r.ownsNodes() {
@@ -136,6 +136,14 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 		return r.mergeAssistants(r.conclude())
 	}
 	return r.conclude(), nil
+}
+
+// processesHere counts the run's processes on this machine. A shard that an operator has started has its machine to itself.
+func (r *run) processesHere(started int) int {
+	if isAssistant := r.connected != nil; isAssistant {
+		return r.Shard.Of
+	}
+	return started
 }
 
 func (r *run) ownsNodes() bool { return len(r.Addrs) == 0 && !r.Firm.Unprotected }
