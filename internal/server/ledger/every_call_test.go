@@ -30,7 +30,7 @@ type move struct {
 
 	members []*move // It is a batch of these.
 
-	card, budget, exclusive bool // The limits that it counts at.
+	card, budget, exclusive, asItsSale bool // The limits that it counts at.
 
 	names   *moveSlot     // Of the effect whose token it gives, in follows or in of.
 	how     v1.Succession // How it follows that effect.
@@ -43,7 +43,7 @@ func (m *move) isDeclined() bool { return strings.HasPrefix(m.what, "no-") }
 
 // mayRelent reports whether a provider or a limit may stop a call at first, and let it pass later.
 func (m *move) mayRelent() bool {
-	return m.isDeclined() || m.card || m.budget || m.exclusive || slices.ContainsFunc(m.members, (*move).mayRelent)
+	return m.isDeclined() || m.card || m.budget || m.exclusive || m.asItsSale || slices.ContainsFunc(m.members, (*move).mayRelent)
 }
 
 // calls returns a batch's members, or else the move itself.
@@ -66,7 +66,7 @@ type moveSlot struct {
 	from          int64
 }
 
-// parseMove reads "KIND cancel", "KIND clean-up", or "KIND[:SUBJECT] PURPOSE REQUEST AMOUNT IF_DIFFERS [OPTION...]", or "batch CALL + CALL".
+// parseMove reads "KIND cancel", "KIND clean-up", "KIND cancel-named", or "KIND[:SUBJECT] PURPOSE REQUEST AMOUNT IF_DIFFERS [OPTION...]", or "batch CALL + CALL".
 func parseMove(line string) *move {
 	if line, isBatch := strings.CutPrefix(line, "batch "); isBatch {
 		members := parseMoves(strings.Split(line, " + ")...)
@@ -78,7 +78,11 @@ func parseMove(line string) *move {
 		subject = "ann"
 	}
 	if len(w) == 2 {
-		return &move{name: w[1] + " " + w[0], kind: kind, subject: subject, cancels: true, cleansUp: w[1] == "clean-up"}
+		m := &move{name: w[1] + " " + w[0], kind: kind, subject: subject, cancels: true, cleansUp: w[1] == "clean-up"}
+		if w[1] == "cancel-named" {
+			m.names = new(m.slot())
+		}
+		return m
 	}
 	m := &move{
 		name: when(subject != "ann" && subject != "", "%s's ", subject) + strings.TrimSuffix(w[2]+"/"+strings.Join(w[4:], "/"), "/refuse"),
@@ -87,7 +91,7 @@ func parseMove(line string) *move {
 		ifDiffers: v1.IfDiffers(v1.IfDiffers_value["IF_DIFFERS_"+strings.ToUpper(w[4])]),
 	}
 	m.amount, _ = strconv.ParseInt(w[3], 10, 64)
-	flags := map[string]*bool{"on-loss": &m.onLoss, "card": &m.card, "budget": &m.budget, "exclusive": &m.exclusive, "looked-up": &m.looksUp}
+	flags := map[string]*bool{"on-loss": &m.onLoss, "card": &m.card, "budget": &m.budget, "exclusive": &m.exclusive, "as-its-sale": &m.asItsSale, "looked-up": &m.looksUp}
 	for _, option := range w[5:] {
 		if how, subject, names := strings.Cut(option, "="); names {
 			m.names, m.how = &moveSlot{kind: kind, subject: subject}, map[string]v1.Succession{"replaces": v1.Succession_SUCCESSION_REPLACE, "swaps": v1.Succession_SUCCESSION_SWAP}[how]
@@ -109,7 +113,7 @@ func parseMoves(lines ...string) (moves []*move) {
 // A new bug in the rules gets a line in one, or a failure, before it gets a fix.
 type menu []*move
 
-var menus = map[string]menu{"sales": saleMoves, "batches": batchMoves}
+var menus = map[string]menu{"sales": saleMoves, "batches": batchMoves, "limits": limitMoves, "tokens": tokenMoves}
 
 var saleMoves = parseMoves(
 	"room book ritz 300 replace",
@@ -164,6 +168,51 @@ var batchMoves = parseMoves(
 	"batch room book no-suite 900 refuse + room:bob book inn 210 refuse",
 	"batch room:bob book no-loft 800 keep + room book no-suite 900 keep",
 	"batch room book no-suite 900 refuse",
+)
+
+// The card and the budget have room for the Ritz with its payment, or with the Savoy. Another task has Bob's slot.
+var limitMoves = parseMoves(
+	"room book ritz 300 replace card budget",
+	"payment charge visa total replace card",
+
+	"room book savoy 450 replace card budget",
+	"room book savoy 450 swap card budget",
+	"room book suite 900 replace card",
+	"room book penthouse 950 swap budget",
+	"room book no-loft 500 replace card budget",
+	"room add night 250 refuse as-its-sale",
+	"room cancel",
+	"room:bob book inn 210 replace card exclusive",
+	"room:bob book lodge 150 replace card budget",
+	"payment hold hold 500 replace card",
+	"payment hold no-hold 100 refuse",
+	"payment capture capture total refuse as-its-sale",
+	"payment refund refund 200 refuse",
+	"payment cancel",
+	"batch room book savoy 450 keep card + room:bob book loft 400 keep card",
+	"batch room:bob book no-inn 400 refuse budget + room book savoy 450 refuse budget",
+)
+
+var tokenMoves = parseMoves(
+	"room book ritz 300 replace",
+	"payment charge visa total replace",
+
+	"room book savoy 450 refuse replaces=ann",
+	"room book savoy 450 refuse replaces=ann looked-up",
+	"room book savoy 450 keep swaps=ann",
+	"room book no-suite 900 refuse replaces=ann",
+	"room:bob book inn 210 refuse",
+	"room:bob book lodge 150 refuse replaces=ann",
+	"room:bob book lodge 150 refuse swaps=ann looked-up",
+	"room add night 100 refuse of=ann",
+	"room add night 100 refuse of=ann looked-up",
+	"room cancel-named",
+	"room book savoy 450 refuse",
+	"payment charge amex total refuse replaces=",
+	"payment hold hold 900 replace",
+	"payment capture capture total refuse of=",
+	"payment refund refund 20 refuse of=",
+	"payment cancel-named",
 )
 
 // pasts are what a finished step has done before: nothing, a room, or a paid room.

@@ -11,7 +11,7 @@ import (
 // sharedLimit is that of a world's card, and of its budget.
 const sharedLimit = 800
 
-// limits stands in for the accounts of the exhaustive check: a card, and exclusive slots that another task holds.
+// limits stands in for the accounts of the exhaustive check: a card, and exclusive slots in which another task has a call that never ends.
 type limits struct {
 	used   int64
 	budget int64 // As last set.
@@ -61,7 +61,7 @@ func (w *world) runAmongLimits(request any) *v1.Result {
 func (w *world) setBudget(m *move) {
 	if limit := int64(sharedLimit * (1 + 100*count(w.isLenient()))); (m.budget || w.limits.budget != 0) && limit != w.limits.budget {
 		w.limits.budget = limit
-		w.must(&v1.SetTaskRequest{Task: key.Name, Budgets: map[string]int64{"trip": limit}})
+		w.must(&v1.SetTaskRequest{Task: key.Name, SettingsVersion: w.getTask().SettingsVersion, Budgets: map[string]int64{"trip": limit}})
 	}
 }
 

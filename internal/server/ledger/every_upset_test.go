@@ -128,20 +128,34 @@ func (s story) standingsBeside(rival []*move, calm *world) standings {
 		if !yield(calm) || !yield(s.failAt(s.begin(), failure{}).attempt("rival", rival, failure{}).world) { // The rival may be refused.
 			return
 		}
+		names := slices.ContainsFunc(s.program, func(m *move) bool { return m.names != nil })
 		for at := range len(s.program) + 1 {
-			a := &worker{world: s.begin(), heeds: true, between: func(a *worker) {
+			comes := func(a *worker) {
 				if a.at == at {
 					a.attempt("rival", rival, failure{})
 				}
-			}}
-			if !yield(a.run("s", s.program).world) {
+			}
+			workers := []*worker{{world: s.begin(), heeds: true, between: comes}}
+			if names { // A replacement's own slot is not kept for it.
+				workers = append(workers, &worker{world: s.begin(), heeds: true, halfway: comes})
+			}
+			if slices.ContainsFunc(s.program, onCard) { // A charge that has a refund taken off may fit where its full price would not.
+				workers = append(workers, &worker{world: s.begin(), heeds: true, between: comes})
+				workers[len(workers)-1].relents = func() bool { return true }
+			}
+			if slices.ContainsFunc(workers, func(a *worker) bool { return !yield(a.run("s", s.program).world) }) {
 				return
 			}
+		}
+		if names && !s.standingsAround(rival, yield) {
+			return
 		}
 		var replacing []*move // A half-done replacement may have freed the slot for it.
 		for i, m := range rival[0].calls() {
 			replacing = append(replacing, new(*m))
-			replacing[i].ifDiffers = v1.IfDiffers_IF_DIFFERS_REPLACE
+			if replacing[i].ifDiffers = v1.IfDiffers_IF_DIFFERS_REPLACE; m.looksUp {
+				replacing[i].names = nil
+			}
 		}
 		for _, first := range [][]*move{rival, replacing} {
 			for _, program := range withLate(s.program, func(m *move) bool { return m.priced }) { // It may have changed their needs.
@@ -151,6 +165,21 @@ func (s story) standingsBeside(rival []*move, calm *world) standings {
 			}
 		}
 	}
+}
+
+// standingsAround are the runs in which a rival comes between two steps that share the program. A replacement that names
+// its base leaves a slot which is kept for it only while its attempt lives.
+func (s story) standingsAround(rival []*move, yield func(*world) bool) bool {
+	for _, program := range withLate(s.program, func(m *move) bool { return m.priced }) {
+		for at := range program {
+			w := s.begin()
+			w.attempt("s", program[:at], failure{})
+			if !yield(w.attempt("rival", rival, failure{}).attempt("rest", program[at:], failure{}).world) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // Another step makes any one call, and finishes. The step must end as a run could have in which that call came before, between or after its own.
@@ -263,7 +292,7 @@ func (s story) judgeAfterRollback(w *world, stated, isWhole bool) outcome {
 	switch {
 	case o.class != right && o.class != safe:
 		return o
-	case o.class == right && len(retries) == 1 && stated && isWhole && s.past == nil && !standings(s.relentedStandings).has(w):
+	case o.class == right && len(retries) == 1 && stated && isWhole && s.past == nil && !s.looksUp() && !standings(s.relentedStandings).has(w):
 		return w.wrong("no run without a failure leaves these sales and sums")
 	case o.class == right && len(retries) == 1:
 		return o

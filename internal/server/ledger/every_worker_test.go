@@ -54,6 +54,7 @@ type worker struct {
 	heeds    bool // Told as STALE of another's change, it asks again with that view.
 	seen     string
 	between  func(*worker) // It runs before each call and the Finish, and may be nil.
+	halfway  func(*worker) // The same, once a replacement has cancelled the old effect.
 
 	ended        ending
 	ways         []failure // Those in which it could have failed.
@@ -155,6 +156,8 @@ func (a *worker) cancel(m *move) answer {
 	token := a.believes[m.slot()]
 	if m.cleansUp {
 		token = a.lastGot[m.slot()]
+	} else if m.names != nil {
+		token = a.tokenFor(m)
 	}
 	if token == "" {
 		return nothingToCancel
@@ -294,6 +297,7 @@ func (a *worker) tokenFor(m *move) string {
 			return sale.token
 		}
 	}
+	delete(a.believes, *m.names) // It has seen that nothing stands.
 	return ""
 }
 
@@ -320,6 +324,8 @@ func (a *worker) claim(m *move, requests []*v1.ClaimRequest) (result *v1.Result)
 		if result = send(); verdict(result) == "UNRESOLVED" {
 			if a.failsHere(diesMakingWay) {
 				return nil
+			} else if a.halfway != nil {
+				a.halfway(a)
 			}
 			result = send()
 		}
@@ -403,7 +409,7 @@ func (a *worker) believe(m *move, got *v1.ClaimResponse) {
 	case m.purpose == v1.Purpose_PURPOSE_ADD:
 		a.added[slot] = true
 	case before == now:
-	case before != nil && m.kind == "room" && before.what == m.what && a.added[slot] && !got.Differs:
+	case before != nil && m.kind == "room" && before.what == m.what && a.added[slot] && !got.Differs && m.names == nil:
 		a.lostAddition = true // It asked again for the room that it had been told of, with a night.
 	default:
 		delete(a.added, slot)
