@@ -53,7 +53,7 @@ nodes() {
     name=$(printf node-%03d "$1")
     # shellcheck disable=SC2086 # NODE_FLAGS may hold several.
     start "$name" "$2" taskset -c "$3" "$BIN/intentledger" node --data "$(mktemp -d -p "$folder")" --listen "0.0.0.0:$port" \
-      --advertise "$2" --name "$name" --rack "r$((place % RACKS))" --join "$all" --certs "$CERTS/nodes/$host" \
+      --advertise "$2" --name "$name" --rack "r$((place % RACKS))" --join "$(cut -d, -f1-3 <<<"$all")" --certs "$CERTS/nodes/$host" \
       --log-format json --pprof "127.0.0.1:$((port + profile_port_offset))" ${NODE_FLAGS:-}
   }
   each_here "$all" "$host" one_node

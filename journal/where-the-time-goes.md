@@ -32,7 +32,7 @@ The generators were not the limit: each used under one core of six, and 99% of t
 | Phase | The limit, and how it was counted | Half | 90% | The last | Why the last were last |
 | --- | --- | --- | --- | --- | --- |
 | Start: 300 nodes listen | 0.3 s, as on one quiet machine | 0.3 s | 0.9 s | 3.4 s | Slower machines, whose hosts withheld most of their cores |
-| Founding: 1,201 groups have leaders | 1.1 s, as for 4 nodes | 19.6 s | 19.7 s | 20.3 s | All waited for one machine. Each node greeted all 300 of its `--join` addresses ten times a second, and that machine's packets were over 2 s late for 18 s. |
+| Founding: 1,201 groups have leaders | 1.1 s, as for 4 nodes | 19.6 s | 19.7 s | 20.3 s | All waited for one machine. Our script gave `--join` all 300 addresses, where the manual advises three. Each node greeted them all ten times a second, and that machine's packets were over 2 s late for 18 s. |
 | Workers connect, by generator | 0.1 s: 100 handshakes of four round trips, three at a time | 0.7 s | 1.5 s | 1.6 s | Not traced. This includes the generator's own start. |
 | Workers dial leaders | None: it should end | | | Never | Workers made about 450 new connections a second to the end. Each 100 had 420 sockets at first, and 3,700 at last. |
 | Failover: 162 partitions have new leaders | 0.09 s: 80 ms of silence, and two round trips with syncs | 0.22 s | 0.34 s | 0.47 s | The successor's machine was starved of 1.8 cores. Suspicion took 0.10, 0.18 and 0.26 s. The votes then met full links: 1% of round trips took 290 ms in that second. |
@@ -69,6 +69,7 @@ A typical write takes 9.8 ms. That is a Commit's mean of 7.4 ms at the first nod
 | Meanwhile, the time that a sync is out | 16%, 29% | 17%, 29% | 18%, 27% | 18%, 29% |
 | Meanwhile, threads that wait for a core | 0.17, 0.27 | 0.19, 0.29 | 0.21, 0.28 | 0.23, 0.36 |
 | Apart: the tunnel's cores, on a machine of three nodes | 0.38, 0.42 | 0.42, 0.49 | 0.42, 0.49 | 0.42, 0.49 |
+| Apart: that machine's other kernel work, for packets and its virtual disk | 0.57 on average | | | |
 | Apart: the cores that its host withheld (and the most) | 0.16, 1.1 (4.1) | 0.16, 1.0 (3.5) | 0.16, 0.9 (2.8) | 0.20, 1.0 (2.2) |
 
 An effect costs the nodes 16.7 ms of CPU, since each carries only 20 a second and nothing shares a packet or a sync. An idle node uses 0.11 of a core, and has 1,150 MiB resident.
@@ -89,7 +90,9 @@ An effect costs the nodes 16.7 ms of CPU, since each carries only 20 a second an
 
 - **The tail is a few slow machines.** Three to five of the 100 lost one to three cores to their hosts, and their round trips took 15 to 170 ms. They handed their leaders away, and were given them back after 5 or 20 s.
   There were 282 elections in the first 90 s. One such machine led 12 partitions, then none, and took 16 in the failover. Another lost 1.5 cores throughout, and never gave up a leader.
-- **The rebuild hurt more than the loss.** All 469 copies began within two seconds, and nodes suspected each other 421 times. At the return, nodes opened 22,450 connections to each other in one second.
+- **The worst second was in the rebuild.** All 469 copies, 1.9 GB in all, began within two seconds. Healthy machines took that easily. But one that had lost half its cores got six, and still led 14 partitions.
+  I first blamed 421 suspicions in those seconds. Of them 405 were of frozen nodes, by their new neighbours.
+- At the return, the 39 nodes opened 21,600 connections in one second, about two to every other node.
 - **The median is a matter of hops.** The ledger is within 15% of the floor that goes through homes. Only a direct way to the leader can gain more.
 - The p99 after the loss is 1.6 times that before it, which meets the goal of two. It would miss it against the 80 ms of quiet seconds.
 
