@@ -7,6 +7,8 @@ The next cancellation had the first one's key, so the bank gave its first answer
 
 **Cause.** A failed line was thought to leave nothing behind, but it uses up a key.
 
-**Fix.** In a held ledger that line differs, and `--apply` records the cancellation and its failure. A failure from before the backup, whose sale a person had kept, lists that sale once more.
+**Fix.** In a held ledger that line differs, and `--apply` records the cancellation and its failure. The first fix missed a second failure after one that the backup had (TD18). So `reconcile` counts the failed lines of a sale against the ledger's count.
+
+**Limit.** That needs a statement with all of the sale's failed cancellations.
 
 **Test.** `TestAForgottenCancellationThatFailedUsesUpItsKey`.

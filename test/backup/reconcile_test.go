@@ -297,4 +297,5 @@ func TestAForgottenCancellationThatFailedUsesUpItsKey(t *testing.T) {
 	if now.State != v1.ClaimState_CLAIM_STATE_DUPLICATE || client.CancelKey(now) == client.CancelKey(room) {
 		t.Errorf("the room is %v, and its next cancellation has the key %s", now.State, client.CancelKey(now))
 	}
+	s.reconcile(statement+"C-2,cancel,H-1,300,failed\n", "--apply").want(1, "cancel the sale at its provider")
 }

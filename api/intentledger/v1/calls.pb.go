@@ -236,8 +236,9 @@ type ProviderCall struct {
 	CancelledAtMs int64                  `protobuf:"varint,17,opt,name=cancelled_at_ms,json=cancelledAtMs,proto3" json:"cancelled_at_ms,omitempty"`
 	Key           string                 `protobuf:"bytes,18,opt,name=key,proto3" json:"key,omitempty"` // Of a follow-up.
 	Intent        *Intent                `protobuf:"bytes,19,opt,name=intent,proto3" json:"intent,omitempty"`
-	Step          string                 `protobuf:"bytes,20,opt,name=step,proto3" json:"step,omitempty"`                                      // Empty if no step is known to have made it.
-	ReleasesRest  bool                   `protobuf:"varint,21,opt,name=releases_rest,json=releasesRest,proto3" json:"releases_rest,omitempty"` // As in Terms.
+	Step          string                 `protobuf:"bytes,20,opt,name=step,proto3" json:"step,omitempty"`                                         // Empty if no step is known to have made it.
+	ReleasesRest  bool                   `protobuf:"varint,21,opt,name=releases_rest,json=releasesRest,proto3" json:"releases_rest,omitempty"`    // As in Terms.
+	FailedCancels uint32                 `protobuf:"varint,22,opt,name=failed_cancels,json=failedCancels,proto3" json:"failed_cancels,omitempty"` // How many cancellations of its sale have failed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +420,13 @@ func (x *ProviderCall) GetReleasesRest() bool {
 	return false
 }
 
+func (x *ProviderCall) GetFailedCancels() uint32 {
+	if x != nil {
+		return x.FailedCancels
+	}
+	return 0
+}
+
 var File_intentledger_v1_calls_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_calls_proto_rawDesc = "" +
@@ -435,7 +443,7 @@ const file_intentledger_v1_calls_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x03(\v2\x1d.intentledger.v1.ProviderCallR\x05calls\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x17\n" +
-	"\arest_us\x18\x03 \x01(\x04R\x06restUs\"\xcd\x05\n" +
+	"\arest_us\x18\x03 \x01(\x04R\x06restUs\"\xf4\x05\n" +
 	"\fProviderCall\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x0e\n" +
@@ -458,7 +466,8 @@ const file_intentledger_v1_calls_proto_rawDesc = "" +
 	"\x03key\x18\x12 \x01(\tR\x03key\x12/\n" +
 	"\x06intent\x18\x13 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x12\n" +
 	"\x04step\x18\x14 \x01(\tR\x04step\x12#\n" +
-	"\rreleases_rest\x18\x15 \x01(\bR\freleasesRestB\t\n" +
+	"\rreleases_rest\x18\x15 \x01(\bR\freleasesRest\x12%\n" +
+	"\x0efailed_cancels\x18\x16 \x01(\rR\rfailedCancelsB\t\n" +
 	"\a_amountB\b\n" +
 	"\x06_totalB\v\n" +
 	"\t_returned*t\n" +

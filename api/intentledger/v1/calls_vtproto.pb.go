@@ -89,6 +89,7 @@ func (m *ProviderCall) CloneVT() *ProviderCall {
 	r.Intent = m.Intent.CloneVT()
 	r.Step = m.Step
 	r.ReleasesRest = m.ReleasesRest
+	r.FailedCancels = m.FailedCancels
 	if rhs := m.Amount; rhs != nil {
 		tmpVal := *rhs
 		r.Amount = &tmpVal
@@ -249,6 +250,9 @@ func (this *ProviderCall) EqualVT(that *ProviderCall) bool {
 		return false
 	}
 	if this.ReleasesRest != that.ReleasesRest {
+		return false
+	}
+	if this.FailedCancels != that.FailedCancels {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -416,6 +420,13 @@ func (m *ProviderCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailedCancels != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedCancels))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ReleasesRest {
 		i--
@@ -701,6 +712,9 @@ func (m *ProviderCall) SizeVT() (n int) {
 	}
 	if m.ReleasesRest {
 		n += 3
+	}
+	if m.FailedCancels != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedCancels))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1583,6 +1597,25 @@ func (m *ProviderCall) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReleasesRest = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedCancels", wireType)
+			}
+			m.FailedCancels = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedCancels |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2530,6 +2563,25 @@ func (m *ProviderCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReleasesRest = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedCancels", wireType)
+			}
+			m.FailedCancels = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedCancels |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,7 +85,7 @@ func (t rulebook) showCall(c *claim, idField string) *v1.ProviderCall {
 	if last.at != c.at {
 		shown.LastPart = last.tokenText()
 	}
-	shown.SalePaid = last.totals().paid
+	shown.SalePaid, shown.FailedCancels = last.totals().paid, last.details().failedCancels
 	if last.state == compensated {
 		shown.Returned, shown.CancelledAtMs = new(shown.SalePaid), t.cancelledAtMs(&last.status)
 		if !last.flags.has(flagFeeAwaited) {

@@ -50,9 +50,10 @@ type Comparison struct {
 	held      bool // Every partition is.
 	units     units
 
-	followUps     map[string][]*call // By sale. One of any time may be what a line shows under another id.
-	refunds       map[string]bool    // By sale: whether a line gives money back.
-	cancellations map[string][]*Line // By sale: the lines that show that it was cancelled.
+	followUps     map[string][]*call  // By sale. One of any time may be what a line shows under another id.
+	refunds       map[string]bool     // By sale: whether a line gives money back.
+	cancellations map[string][]*Line  // By sale: the lines that show that it was cancelled.
+	failedCancels map[string][]string // By sale: the ids of the failed cancellations that have been judged.
 
 	unrecorded map[saleName][]*Finding // See order.go.
 }
@@ -79,7 +80,7 @@ func Compare(ctx context.Context, s *Statement, o Options) (*Comparison, error) 
 func newComparison(s *Statement, o Options) *Comparison {
 	c := &Comparison{
 		statement: s, options: o, named: make(map[string]*named, len(s.Lines)), forms: map[v1.ReceiptForm]bool{},
-		followUps: map[string][]*call{}, cancellations: map[string][]*Line{}, refunds: map[string]bool{},
+		followUps: map[string][]*call{}, cancellations: map[string][]*Line{}, failedCancels: map[string][]string{}, refunds: map[string]bool{},
 	}
 	c.noteNames(s.Lines)
 	c.noteNames(s.Skipped)

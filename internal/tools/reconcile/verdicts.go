@@ -302,8 +302,8 @@ func (c *Comparison) judgeCancellation(l *Line, sale *call) Finding {
 		return sale.finding(Differs, NoFix, "it has failed, and the ledger has this sale as cancelled")
 	case l.status == cancelled && !sale.saleIsCancelled() && shown == nil:
 		return sale.finding(Ambiguous, NoFix, "either the sale or its cancellation was cancelled, and the ledger has the sale as standing")
-	case l.status == failed && c.held && shown == nil && sale.wasMade() && !sale.saleIsCancelled() && !sale.Ended && !c.wouldNotGo(sale):
-		return sale.finding(Differs, Cancel, "this cancellation has failed, and the ledger would give the next one the same key")
+	case l.status == failed && c.held && shown == nil && sale.wasMade() && !sale.saleIsCancelled() && !sale.Ended:
+		return c.judgeFailedCancellation(l, sale)
 	case l.status != made:
 		return match
 	case len(failures) > 0:
@@ -342,4 +342,21 @@ func (c *Comparison) cameWithCapture(l *Line, sale *call) bool {
 		return part.Purpose == purposeCapture && part.ReleasesRest && isMade
 	}
 	return l.purpose == purposeRelease && slices.ContainsFunc(c.followUps[sale.sale()], releasedRest)
+}
+
+// judgeFailedCancellation is for a sale that stands in a held ledger. That may have forgotten the failure, which has used up a key.
+func (c *Comparison) judgeFailedCancellation(l *Line, sale *call) Finding {
+	const forgotten = "a cancellation has failed, and the ledger would give the next one the same key"
+	failures := c.failedCancels[sale.sale()]
+	if l.ID != "" && slices.Contains(failures, l.ID) {
+		return match
+	}
+	c.failedCancels[sale.sale()] = append(failures, l.ID)
+	switch {
+	case len(failures) < int(sale.FailedCancels):
+		return match
+	case sale.FailedCancels > 0 || c.wouldNotGo(sale): // It cannot say which line it knows.
+		return sale.finding(Differs, NoFix, forgotten+"; cancel the sale at its provider, and settle it as cancelled")
+	}
+	return sale.finding(Differs, Cancel, forgotten)
 }
