@@ -119,3 +119,37 @@ It divided a machine's memory among all the run's generators, even those on othe
 
 Does one cluster of 30 carry what ten clusters of 3 do on the same machines, and what does it spend that they do not? How does the fleet on 30 compare with the floor, through a rack's loss and return?
 One machine cannot say, since 30 nodes of two cores need 60, and share one disk there. We use 30 machines of three cores, and 20 of six for the generators.
+
+### At 08fa13b4
+
+One run of each, on quieter hosts. All audits were clean, no healthy attempt was fenced, and 99% of trips began within 5 ms of their time.
+The load is `throughput.json` from 2,000 workers, in steps of 10 s. A cell has the p50 and the p99 of all generators together, in ms.
+
+| Effects/s offered | Ten of 3 | One of 30 | The floor on 30 | Node's CPU for an effect, µs | Packets/s from a machine |
+| --: | --- | --- | --- | --- | --- |
+| 18,000 | 23, 47 | 26, 61 | | 1,157; 1,178 | 6,000; 6,200 |
+| 45,000 | 33, 77 | 43, 114 | 23, 36 | 560; 538 | |
+| 67,500 | 40, 94 | 70, 224 | | 383; 393 | |
+| 90,000 | 54, 165 | 138, 561; carried 85,000 | 33, 75 | 316; 340 | 14,900; 17,800 |
+| 126,000 | 80, 217; carried 122,000 | 307, 6,390; carried 107,000 and shed | | 259; 290 | 17,500; 28,400 |
+
+An earlier trial of 0.8.0 on 30 machines had collapsed at 90,000, with generators that ran late. They had the fault in their garbage collection, so that may have been its cause.
+
+**The nodes do the same work in both, and the network does not.** A node of the 30 has 2,200 connections and not 300, so fewer answers share a packet.
+The tunnel and the kernel take 1.1 of a machine's three cores, and are not kept off the node's two. At 90,000 the node's threads waited for a core for 1.6 s of each second, against 1.2. That is why a node sheds work while it seems to use one core.
+
+| The fleet on 30 nodes, of which 4 are frozen for 30 s | p50 | p99 |
+| --- | --- | --- |
+| The floor, with three writes and with four | 11; 15 | 14 to 20; 19 to 22 |
+| The 30 s before | 22 | 45 |
+| The last of those seconds, when most workers had dialled their leaders | 17 | 36 |
+| The 30 s after the loss | 28 | 79 |
+| The 25 s after the return | 23 | 62 |
+
+All partitions had leaders after 0.17 s, and 99% of the orphans were resolved in 8.4 s. No leader moved in the 90 s before the loss.
+Workers took 80 s to dial 90% of their sockets. Renewals were the commonest call, at 14,600 a second beside 17,000 writes.
+
+## The question for the hard cases
+
+A frozen node's kernel still acknowledges packets. What happens when a rack's packets vanish? What of a loss at four times the peak, or of 40,000 workers that reconnect at once?
+And does one of 30 gain on ten of 3 once the tunnel has a further core? Each needs more than 32 cores. We use 30 machines of four cores, and 20 generators.
