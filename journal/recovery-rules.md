@@ -33,7 +33,7 @@ takes no part in its partition until one of these holds:
 
 - A peer supplies the entry.
 - The peers have it only in their states, and the replica has copied those.
-- It was never committed, and is dropped. That takes a later leader's log without it, or the word of every other voter.
+- It was never committed, and is dropped. That takes a later leader's log without it, or the word of every other voter, given twice.
 
 A voter that has lost data may once have held the entry. If that could have made a majority, what happens depends on how much is known:
 
@@ -47,7 +47,7 @@ and 5.3 s after a start without a table that touched all of them. A copy is good
 
 ## The peers' word
 
-**Its peers.** Otherwise the replica asks every other voter for its term and the end of its log.
+**Its peers.** Otherwise the replica asks every other voter for its term and the end of its log. When all have answered, it asks them all again.
 
 1. It takes the highest term reported, and treats its vote in that term as spent.
 2. Each reported log end is a *floor*. Until its own log reaches them, it does not campaign, and does not
@@ -56,8 +56,8 @@ and 5.3 s after a start without a table that touched all of them. A copy is good
 3. If the leader counts on entries that the replica no longer has, the replica forces an election.
 4. A replica with no data gives no vote at all until a leader has rebuilt it.
 
-This works because a leader commits only what its own disk holds, and a candidate asks for votes only once
-its term is on disk. So the reports cover all that the replica can have forgotten. "Every other voter" goes by
+This works because a leader reports only after a sync, and a candidate asks for votes only once its term is on disk. A leader that has crashed may have
+[committed what its own disk lacks](without-the-leaders-disk.md), and the second round finds that at its followers. So the reports cover all that the replica can have forgotten. "Every other voter" goes by
 the newest membership in any report. A replica that joins a group needs no such round: it is vouched for by
 the entry that makes it a learner, and may vote once it holds that entry, even if its process restarts in between.
 

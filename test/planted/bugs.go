@@ -16,6 +16,9 @@ var bugs = append([]bug{
 	{"acknowledging before fsync", []edit{
 		{"replica/raft.go", "last := r.log.Last()\n\tr.afterSync(func() {", "last := r.log.Last()\n\tfunc(now func()) { now() }(func() {"},
 	}},
+	{"a leader that counts its own unsynced copy", []edit{
+		{"replica/raft.go", "r.raft.Staged(m)", "r.deliver(m.Responses)\nm.Responses = nil"},
+	}},
 	{"a log that skips its fsync", []edit{
 		{"storage/writer.go", "return w.segment.file.Sync()", "if w.offset > 0 {\nreturn nil\n}\nreturn w.segment.file.Sync()"},
 	}},
@@ -43,7 +46,7 @@ var bugs = append([]bug{
 	{"a witness that vouches for a replica that was waiting", []edit{
 		{"replica/standing/standing.go", "start.Trust == Witnessed && stored.Vouched", "start.Trust == Witnessed"},
 	}},
-	{"committing before the leader's own sync", []edit{
+	{"committing before the leader's own sync during a move", []edit{
 		{"replica/acks.go", "hold := accepts &&", "hold := false && accepts &&"},
 	}},
 	{"a leader that counts on entries that were lost", []edit{

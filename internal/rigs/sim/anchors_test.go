@@ -255,7 +255,9 @@ func TestAnchor09ALeadersSyncHangsForGood(t *testing.T) {
 	play(t, set(3, 3, 1), func(s scene) {
 		leader, b, c := s.trio()
 		leader.hang(node.LogLane)
-		s.recovers(2*time.Second, 1, b, c)
+		for until := s.now + 2*time.Second; s.history.leader(1) != b && s.history.leader(1) != c; {
+			s.expect(s.writes(b, 1, 100*ms) && s.now <= until, "a write waits for the hung node, or it still leads")
+		}
 		for range 20 {
 			s.sleep(500 * ms)
 			s.expect(s.writes(b, 1, 100*ms) && s.history.leader(1) != leader, "the hung node gets in the way")

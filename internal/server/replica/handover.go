@@ -31,6 +31,15 @@ func (r *Replica) Leave() (done bool) {
 
 func (r *Replica) handToAny() bool { return r.handToFirst(r.placement().Holders()) }
 
+// handsOverOnce tries one hand-over in a term, and reports whether that is under way.
+func (r *Replica) handsOverOnce() bool {
+	if r.triedHandOverIn != r.term {
+		r.triedHandOverIn = r.term
+		r.handToAny()
+	}
+	return r.raft.BasicStatus().LeadTransferee != 0
+}
+
 // handToFirst starts a hand-over to the first of these members that can take over, if one can.
 func (r *Replica) handToFirst(ids []uint64) bool {
 	if !r.running() || !r.leads() {

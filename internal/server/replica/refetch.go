@@ -27,7 +27,7 @@ func (o refetchOwner) RequireHold()            { o.r.OweHold(o.r.host.Rand().Uin
 func (o refetchOwner) Reopen(news string)      { o.r.reopen(news) }
 
 func (o refetchOwner) AskForEntries(peers []uint64, entries []*wire.Position) {
-	request := &wire.EntryRequest{Nonce: o.r.standing.Nonce(), Entries: entries}
+	request := &wire.EntryRequest{Nonce: o.r.refetchNonce(), Entries: entries}
 	for _, id := range peers {
 		o.r.send(id, &wire.GroupMessage{Kind: &wire.GroupMessage_EntryRequest{EntryRequest: request}})
 	}
@@ -42,6 +42,8 @@ func (o refetchOwner) RenewState(index uint64) {
 func (r *Replica) startRefetch() {
 	r.refetch.Search, r.refetch.blocked = refetch.Start(r.self, r.log, refetchOwner{r}, r.logger)
 }
+
+func (r *Replica) refetchNonce() uint64 { return r.standing.FirstNonce() + r.refetch.Round() }
 
 func (r *Replica) readableBefore(lo, hi uint64) uint64 { return r.refetch.ReadableBefore(lo, hi) }
 
@@ -64,7 +66,7 @@ func NoEntries(m *wire.GroupMessage) *wire.GroupMessage {
 }
 
 func (r *Replica) receiveEntries(from uint64, reply *wire.EntryReply) {
-	if reply.Report.GetNonce() != r.standing.Nonce() || !r.refetch.Active() {
+	if reply.Report.GetNonce() != r.refetchNonce() || !r.refetch.Active() {
 		return
 	}
 	r.standing.NoteConfigs(reply.Report.Config, reply.Report.Pending)

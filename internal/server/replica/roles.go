@@ -225,7 +225,7 @@ func (r *Replica) tickLeader(now time.Duration) {
 	replaceable := len(r.config.Voters) > 1
 	r.keepLeadIfSuccessorIsGone()
 	switch {
-	case quorum == election.Lost || replaceable && r.host.DiskStalled():
+	case quorum == election.Lost || replaceable && r.host.DiskStalled() && !r.handsOverOnce():
 		r.raft.Resign()
 	case now >= r.heartbeat.dueAt:
 		r.sendHeartbeats(now, quorum)

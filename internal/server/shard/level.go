@@ -62,4 +62,4 @@ func (s *Shard) refuseAboveLevel(c *Call, level uint32) (refused bool) {
 }
 
 func (h replicaHost) Knows(level uint32) bool { return h.s.Knows(level) }
-func (h partitionHost) Level() uint32         { return h.s.level() }
+func (h replicaHost) Level() uint32           { return h.s.level() }

@@ -22,6 +22,7 @@ type member struct {
 	woken     bool
 	diskHangs bool // no append ends
 	stalled   bool // and its node has noticed
+	stages    bool // it still shows the append, and calls Staged
 }
 
 type memoryLog struct{ *raft.MemoryStorage }
@@ -56,6 +57,10 @@ func (m *member) flush(t *testing.T) (out []*pb.Message) {
 			results := message.Responses
 			switch message.GetType() {
 			case pb.MsgStorageAppend:
+				if m.stages {
+					m.store(t, message)
+					m.Staged(message)
+				}
 				if m.diskHangs {
 					continue
 				}

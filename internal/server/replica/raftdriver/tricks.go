@@ -60,6 +60,17 @@ func (d *Driver) OrderToCampaign(peer uint64) *pb.Message {
 	return &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &d.self, To: &peer, Term: new(d.BasicStatus().GetTerm())}
 }
 
+// Staged lets a leader apply an append's entries once its followers have committed them. The library applies only
+// what its storage has reported as stable, so it gets that report now: the Log shows staged entries too. The leader's
+// acknowledgement of its own entries stays in the append, so it counts towards a majority only after the sync.
+func (d *Driver) Staged(appended *pb.Message) {
+	isStable := func(m *pb.Message) bool { return m.GetType() == pb.MsgStorageAppendResp }
+	if i := slices.IndexFunc(appended.Responses, isStable); i >= 0 {
+		_ = d.node.Step(appended.Responses[i]) // It cannot fail.
+		appended.Responses = slices.Delete(appended.Responses, i, i+1)
+	}
+}
+
 // hastenPreVotes takes the granted pre-votes out of the responses that wait for the disk, since they promise
 // nothing. If they waited, the next in turn would ask meanwhile, both would be granted, and the vote would be
 // split. A member whose disk hangs must not do this: it could not give the vote itself.

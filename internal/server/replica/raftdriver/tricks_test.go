@@ -166,3 +166,18 @@ func TestAPreVoteWaitsOnlyForADiskThatHasStalled(t *testing.T) {
 	c.run()
 	c.expect(2, raft.StateCandidate, 2, raft.None) // The vote itself waits for the disk.
 }
+
+func TestALeaderAppliesAStagedEntryOnceAMajorityOfOthersHasSyncedIt(t *testing.T) {
+	c := newCluster(t)
+	leader := c.members[1]
+	leader.diskHangs, leader.stages = true, true
+	c.deliver = allButTo(3)
+	c.propose("a")
+	c.expectLog(1, 2, 1)
+
+	c.deliver = deliverAll
+	c.heartbeat()
+	if status := leader.BasicStatus(); status.GetCommit() != 2 || status.Applied != 2 {
+		t.Errorf("it has committed %d entries, and applied %d", status.GetCommit(), status.Applied)
+	}
+}

@@ -81,6 +81,7 @@ type Search struct {
 	lost    []storage.Point // ascending
 	blocks  bool            // at the start, one lay beyond the mark
 	askAt   time.Duration
+	round   uint64
 	savedBy map[uint64]uint64 // the mark of each peer that has answered
 	sought  soughtEntry       // the first lost entry beyond the mark
 }
@@ -94,6 +95,9 @@ func Start(self uint64, log Log, replica Replica, logger *slog.Logger) (s *Searc
 	}
 	return s, s.blocks
 }
+
+// Round must go with each request. An answer to an earlier round is not for Receive.
+func (s *Search) Round() uint64 { return s.round }
 
 // Active reports whether any entry is still lost.
 func (s *Search) Active() bool { return len(s.lost) > 0 }
@@ -198,6 +202,9 @@ func (s *Search) weigh(from uint64, reply *wire.EntryReply) {
 	v := s.verdict()
 	if superseded {
 		v = drop
+	} else if e := &s.sought; v != wait && len(members.Without(e.lackedBy, e.lackedBefore)) > 0 {
+		e.lackedBefore, e.lackedBy = members.Union(e.lackedBefore, e.lackedBy), nil
+		v, s.round, s.askAt = wait, s.round+1, 0
 	}
 	if !s.carryOut(v) && onlyInItsState {
 		s.replica.RenewState(s.sought.Index)

@@ -107,6 +107,11 @@ func TestAnEntryIsCutOnlyOnceEveryVoterLacksIt(t *testing.T) {
 		t.Fatal("it is cut on one voter's word")
 	}
 	s.hear(3, memoryLog{first: 1, last: 6}, 5)
+	s.hear(2, memoryLog{first: 1, last: 7}, 5)
+	if s.log.last != 9 || s.Round() != 1 {
+		t.Fatalf("it does not wait for all answers to a second round, and is in round %d", s.Round())
+	}
+	s.hear(3, memoryLog{first: 1, last: 6}, 5)
 	if s.log.last != 7 || s.reopened == "" {
 		t.Errorf("it has %q, and its log is %+v", s.reopened, s.log)
 	}

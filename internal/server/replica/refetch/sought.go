@@ -14,6 +14,8 @@ type soughtEntry struct {
 	storage.Point
 	since    time.Duration
 	lackedBy []uint64 // peers whose logs do not lead through it
+	// Those that said so in an earlier round. Like package standing, and for its reason, the search asks twice.
+	lackedBefore []uint64
 	// Those of them that may have had it once, and those of these that are known to have lost data.
 	// The others have only lost a last write, which a power cut may have torn.
 	unsure, lossy []uint64

@@ -18,27 +18,40 @@ const AskEvery = 100 * time.Millisecond
 // so it goes by the newest committed Config that anyone reports, and by every later one
 // in anyone's log: an entry under a still later Config would need one of those committed
 // first, by a majority that includes one of the reporters.
+//
+// It asks them all twice. A leader may count this replica's forgotten acknowledgement, and that of a peer which
+// has already reported, and then crash before its own disk has the entry. Once that leader has reported, it has
+// either synced the entry or stopped counting. So the reports to a later round show all that was committed.
 type inquiry struct {
 	nonce      uint64
+	round      uint64   // from 0
+	inRound    []uint64 // the peers that have answered this round
+	before     []uint64 // and those that answered an earlier one
 	askAt      time.Duration
 	reportedAt map[uint64]time.Duration
 	topTerm    uint64
 	newest     *wire.Config
 	pending    []*wire.Config
 
-	losses         map[uint64]diskLoss // see rollback.go
-	confirmsLosses bool                // the voters are being asked a second time
+	losses map[uint64]diskLoss // see rollback.go
 }
 
 // renew makes all reports so far, and those that are on their way, count for nothing.
 func (q *inquiry) renew(nonce uint64) {
-	q.nonce = nonce
+	q.nonce, q.round, q.inRound, q.before = nonce, 0, nil, nil
 	clear(q.reportedAt)
 }
 
-// Nonce identifies this start of the replica. An answer to an earlier start proves nothing, since
+func (q *inquiry) nextRound() {
+	q.round, q.inRound, q.before, q.askAt = q.round+1, nil, members.Union(q.before, q.inRound), 0
+}
+
+// FirstNonce identifies this start of the replica. An answer to an earlier start proves nothing, since
 // the disk may have been replaced after it was given.
-func (s *Standing) Nonce() uint64 { return s.inquiry.nonce }
+func (s *Standing) FirstNonce() uint64 { return s.inquiry.nonce }
+
+// Nonce identifies the present round of this start.
+func (s *Standing) Nonce() uint64 { return s.inquiry.nonce + s.inquiry.round }
 
 // NoteConfigs takes a peer's newest committed Config, which may be nil, and the later ones in its log.
 func (s *Standing) NoteConfigs(committed *wire.Config, pending []*wire.Config) {
@@ -70,12 +83,11 @@ func (s *Standing) Voters() (ids []uint64) {
 	return ids
 }
 
-// Unreported lists the other voters that have not answered this start.
-func (s *Standing) Unreported() []uint64 {
-	return slices.DeleteFunc(s.Voters(), func(id uint64) bool {
-		_, reported := s.inquiry.reportedAt[id]
-		return reported || id == s.self
-	})
+// Unreported lists the other voters that have not answered this round.
+func (s *Standing) Unreported() []uint64 { return s.votersBut(s.inquiry.inRound) }
+
+func (s *Standing) votersBut(ids []uint64) []uint64 {
+	return slices.DeleteFunc(s.Voters(), func(id uint64) bool { return id == s.self || slices.Contains(ids, id) })
 }
 
 // PeersToAsk returns those to send an Ask now, and counts them as asked.
@@ -98,11 +110,11 @@ func (s *Standing) PeersToAsk() []uint64 {
 // which may then start Raft once the log is synced.
 func (s *Standing) Receive(from uint64, report *wire.Report) (vouches bool) {
 	q := &s.inquiry
-	if report.Nonce != q.nonce {
+	if report.Nonce != s.Nonce() {
 		return false
 	}
-	_, repeated := q.reportedAt[from]
-	q.reportedAt[from] = s.replica.Now()
+	repeated := slices.Contains(q.inRound, from)
+	q.reportedAt[from], q.inRound = s.replica.Now(), members.Union(q.inRound, []uint64{from})
 	q.losses[from] = diskLoss{report.WentBack, report.Blank}
 	q.topTerm = max(q.topTerm, report.Term)
 	s.NoteConfigs(report.Config, report.Pending)
@@ -120,7 +132,7 @@ func (s *Standing) Receive(from uint64, report *wire.Report) (vouches bool) {
 	return s.vouched
 }
 
-// moveFloor raises a peer's floor at most once in a start, and lowers it at any time.
+// moveFloor raises a peer's floor at most once in a round, and lowers it at any time.
 //
 // A floor from an earlier start may be too low for this one. Only a peer that can campaign sets
 // one, or no log might ever reach it. A peer's log shrinks when a leader overwrites what was never
@@ -150,7 +162,7 @@ func (s *Standing) moveFloor(peer uint64, report *wire.Report, repeated bool) {
 // for good.
 func (s *Standing) welcomedBy(c *wire.Config) bool {
 	return slices.ContainsFunc(c.GetLearners(), func(l *wire.Learner) bool {
-		return l.Id == s.self && l.Nonce == s.inquiry.nonce
+		return l.Id == s.self && l.Nonce-s.inquiry.nonce <= s.inquiry.round
 	})
 }
 
@@ -173,7 +185,12 @@ func (s *Standing) Reconsider() (vouches bool) {
 }
 
 func (s *Standing) vouchIfAllReported() {
-	if s.knownVoter() && len(s.Unreported()) == 0 && s.settleLosses() {
+	switch {
+	case !s.knownVoter() || len(s.Unreported()) > 0:
+	case len(s.votersBut(s.inquiry.before)) > 0:
+		s.inquiry.nextRound()
+	default:
+		s.settleLosses()
 		s.vouch(s.inquiry.topTerm)
 	}
 }

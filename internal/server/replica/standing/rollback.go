@@ -29,23 +29,14 @@ func (s *Standing) NoteAcknowledged(index uint64) (wentBack bool) {
 // diskLoss is what a voter's latest report says of its disk.
 type diskLoss struct{ wentBack, blank bool }
 
-// settleLosses follows the last voter's report, and reports whether the replica may be vouched for.
-//
-// An empty replica that answered early may have been a newcomer then, and have lost nothing. So before a
-// hold is owed, all voters are asked once more.
-func (s *Standing) settleLosses() (settled bool) {
-	switch {
-	case !s.majorityWentBack():
-	case !s.inquiry.confirmsLosses && len(s.Voters()) > 1:
-		s.inquiry.confirmsLosses = true
-		s.inquiry.renew(s.replica.Rand().Uint64())
-		return false
-	default:
+// settleLosses follows the last report of the last round. In the first, an empty replica may still have been a
+// newcomer, and have lost nothing.
+func (s *Standing) settleLosses() {
+	if s.majorityWentBack() {
 		s.logger.Warn("most of this group's disks are old or empty, so acknowledged writes may be lost; a partition is held until intentledger release-hold")
 		s.OweHold(s.replica.Rand().Uint64())
 		s.inquiry.topTerm = s.unusedTerm() // A disk with the lost writes may yet be put back.
 	}
-	return true
 }
 
 // majorityWentBack is false of empty disks alone. They give no vote, so their group waits for an operator.

@@ -44,8 +44,10 @@ func TestADiskCountsAsOldUntilItHasCaughtUp(t *testing.T) {
 	o := newVoter()
 	o.start(Contradicted)
 	s := o.start(Witnessed)
-	report(s, 2, 12, founders)
-	report(s, 3, 12, founders)
+	for range 2 {
+		report(s, 2, 12, founders)
+		report(s, 3, 12, founders)
+	}
 	if s = o.start(Witnessed); !s.WentBack() {
 		t.Error("a restart makes it forget")
 	}

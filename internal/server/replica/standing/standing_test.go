@@ -115,7 +115,11 @@ func TestTheLastVoterToReportVouchesAndTheVoteIsSpent(t *testing.T) {
 		t.Fatal("one peer of two vouches")
 	}
 	expectPeers(t, "unreported", s.Unreported(), 3)
-	if !report(s, 3, 10, founders) || !s.Good() {
+	if report(s, 3, 10, founders) {
+		t.Fatal("one round vouches")
+	}
+	expectPeers(t, "asked in the second round", s.PeersToAsk(), 2, 3)
+	if report(s, 2, 10, founders) || !report(s, 3, 10, founders) || !s.Good() {
 		t.Fatal("both peers do not vouch")
 	}
 	if o.disk.term != 7 || o.disk.vote != 1 {
@@ -159,8 +163,10 @@ func TestAConfigFromBeforeTheSettledPlanVouchesForNobody(t *testing.T) {
 func TestAnOldDiskVotesOnlyForLogsThatReachItsFloors(t *testing.T) {
 	o := newVoter()
 	s := o.start(Unknown)
-	report(s, 2, 15, founders)
-	report(s, 3, 20, founders)
+	for range 2 {
+		report(s, 2, 15, founders)
+		report(s, 3, 20, founders)
+	}
 	s = o.start(Witnessed) // The floors are stored.
 	if s.MayVoteFor(at(19)) || !s.MayVoteFor(at(20)) || !s.MayVoteFor(storage.Point{Term: 3, Index: 11}) {
 		t.Errorf("its floors are %v", s.floors)
@@ -201,8 +207,10 @@ func TestAnEmptyDiskGivesNoVoteBeforeItHasReachedItsFloors(t *testing.T) {
 	o := newVoter()
 	o.wipe()
 	s := o.start(Unknown)
-	report(s, 2, 20, founders)
-	report(s, 3, 20, founders)
+	for range 2 {
+		report(s, 2, 20, founders)
+		report(s, 3, 20, founders)
+	}
 	o.appendThrough(s, 19)
 	if !s.Vouched() || s.MayVoteFor(at(99)) || o.start(Witnessed).MayVoteFor(at(99)) || !s.MayHaveLostEntries() {
 		t.Error("it takes part before it has been rebuilt")
@@ -290,8 +298,10 @@ func TestALogThatLostItsEndCannotTestifyUntilItHasCaughtUp(t *testing.T) {
 	o := newVoter()
 	New(1, &o.disk, o, nil).Recover(Start{Trust: Unknown, LostRecords: true, Committed: founders})
 	s := o.start(Unknown) // This opening finds no damage.
-	report(s, 2, 12, founders)
-	report(s, 3, 10, founders)
+	for range 2 {
+		report(s, 2, 12, founders)
+		report(s, 3, 10, founders)
+	}
 	if !s.MayHaveLostEntries() {
 		t.Error("it would say that entry 11 was never here")
 	}
@@ -342,8 +352,10 @@ func TestASoleVoterIsVouchedForOnceTheDirectoryAgreesWithIt(t *testing.T) {
 func TestAFloorFromARemovedPeerStrandsAReplica(t *testing.T) {
 	o := newVoter()
 	s := o.start(Restored)
-	report(s, 2, 10, founders)
-	report(s, 3, 20, founders)
+	for range 2 {
+		report(s, 2, 10, founders)
+		report(s, 3, 20, founders)
+	}
 	o.now += 2 * goneAfter
 	if s.Stranded(func(uint64) bool { return false }) || !s.Stranded(func(id uint64) bool { return id == 3 }) {
 		t.Error("it must wait for a silent member, and not for a removed one")
@@ -355,6 +367,8 @@ func TestALaterPlanOutranksTheLongerLogOfALostHistory(t *testing.T) {
 	o.config = &wire.Config{Index: 9, Plan: 4, Settled: true, Voters: []uint64{1, 2, 4}}
 	o.placement = &wire.Placement{Plan: 1000, Settled: 1000, Target: founders.Voters}
 	s, since := o.start(Restored), &wire.Config{Index: 5, Plan: 1000, Settled: true, Voters: founders.Voters}
+	report(s, 2, 8, since)
+	report(s, 3, 8, since)
 	report(s, 2, 8, since)
 	if !report(s, 3, 8, since) {
 		t.Error("it waits for the voters of a history that was given up")

@@ -10,8 +10,10 @@ func TestOnlyAStartThatMustBeVouchedForTakesAHigherNumber(t *testing.T) {
 	o := newVoter()
 	founder := o.start(Witnessed).OwnStart()
 	s := o.start(Unknown)
-	report(s, 2, 10, founders)
-	report(s, 3, 10, founders)
+	for range 2 {
+		report(s, 2, 10, founders)
+		report(s, 3, 10, founders)
+	}
 	if founder == 0 || s.OwnStart() <= founder {
 		t.Errorf("start %d follows start %d", s.OwnStart(), founder)
 	}
@@ -46,8 +48,10 @@ func TestASupersededReplicaNeedsEveryReportAgain(t *testing.T) {
 	s.Receive(2, delayed)
 	expectPeers(t, "unreported", s.Unreported(), 2, 3)
 
-	report(s, 2, 10, founders)
-	report(s, 3, 10, founders)
+	for range 2 {
+		report(s, 2, 10, founders)
+		report(s, 3, 10, founders)
+	}
 	s.NoteStarts(3, firstStart, []*wire.Start{{Member: 1, Number: s.OwnStart() + 1}})
 	if s.Vouched() || o.start(Witnessed).Vouched() {
 		t.Error("it stays vouched for")
