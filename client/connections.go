@@ -138,7 +138,7 @@ func (c *cluster) reasonToDial(n *node, t *table, up []*link) (reason, time.Time
 	case len(up) == 0 && n.dialling == 1 && n.named && notIP != nil: // The name may stand for other nodes too.
 		return inDemand, n.soonest
 	case n.dialling > 0:
-	case len(up) == 0 && n.wasReset:
+	case len(up) == 0 && n.wasReset && !n.dismissed:
 		return toResume, n.soonest
 	case len(up) == 0 && (n.named || n.wasNamed || n.answered):
 		return anyKnown, n.soonest

@@ -30,6 +30,7 @@ type fakeNode struct {
 	noHeartbeat atomic.Bool
 	reports     atomic.Pointer[string] // Each of its messages says that this address is silent.
 	stalled     atomic.Bool            // It reads no further in its streams.
+	sick        atomic.Bool            // It ends a stream at its next message.
 	quietMs     atomic.Uint32          // If not 0, it falls silent after a keep-alive that says so.
 	ops         atomic.Int64
 	streams     atomic.Int64
@@ -116,6 +117,9 @@ func (n *fakeNode) Exchange(ctx context.Context, stream ledgerv1connect.StreamEx
 		msg, err := stream.Receive()
 		if err != nil {
 			return nil
+		}
+		if n.sick.Load() {
+			return connect.NewError(connect.CodeUnavailable, "use another node")
 		}
 		n.generation.Store(msg.Generation)
 		allowsQuiet.CompareAndSwap(false, msg.AllowsQuiet)

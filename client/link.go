@@ -51,6 +51,7 @@ type link struct {
 	probing      atomic.Bool
 	reported     atomic.Bool   // Another node has said that this one is silent, and nothing has come from it since.
 	aside        atomic.Bool   // It has gone silent, and gets no operations until it speaks.
+	dismissed    atomic.Bool   // Its node has ended the stream, as one does that is sick or stopping.
 	silent       time.Duration // The watchdog's own.
 }
 

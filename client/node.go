@@ -38,16 +38,17 @@ type node struct {
 	sessions       tls.ClientSessionCache // Its own, since nodes may share a host name.
 
 	// Under cluster.mu.
-	named    bool  // The user gave this address,
-	pinned   bool  // and to At.
-	wasNamed bool  // It was a seed before the ledger moved. The ledger may come back to it.
-	answered bool  // It has had a link.
-	wasReset bool  // Its last link had lasted, and then broke without falling silent.
-	failure  error // Why its last dial or link failed, unless it has a link.
-	dials    int   // How many have been started,
-	dialling int   // and how many of those have not ended.
-	dialedAt time.Time
-	pause    time.Duration
+	named     bool  // The user gave this address,
+	pinned    bool  // and to At.
+	wasNamed  bool  // It was a seed before the ledger moved. The ledger may come back to it.
+	answered  bool  // It has had a link.
+	wasReset  bool  // Its last link had lasted, and then broke without falling silent.
+	dismissed bool  // The node itself ended that link, so another is better.
+	failure   error // Why its last dial or link failed, unless it has a link.
+	dials     int   // How many have been started,
+	dialling  int   // and how many of those have not ended.
+	dialedAt  time.Time
+	pause     time.Duration
 	// The next dial waits until due, or only until soonest if no node is up.
 	soonest, due time.Time
 }
@@ -107,6 +108,7 @@ func (n *node) rest(err error) {
 		n.pause = 0
 	}
 	n.wasReset = lasted && !l.aside.Load() && !errors.Is(err, errUnused)
+	n.dismissed = n.wasReset && l.dismissed.Load()
 	n.pause = max(2*n.pause, redialPause)
 	least := redialPause
 	switch {

@@ -43,3 +43,15 @@ func TestAfterAResetAWorkerResumesItsSessionAtTheSameNode(t *testing.T) {
 	equal(t, "the home afterwards", servedAt(t, c, "trip"), home)
 	equal(t, "resumed sessions", resumed.Load(), 1)
 }
+
+func TestAWorkerWhoseStreamTheNodeEndsDialsAnotherFirst(t *testing.T) {
+	t.Parallel()
+	nodes := fakeCluster(t, whoAmI, "r0", "r1", "r2")
+	nodes[0].routes.Load().Crowded = true
+	c := connectTo(t, client.Options{Silence: time.Minute, Addrs: []string{nodes[0].addr, nodes[1].addr, nodes[2].addr}})
+	home := nodes[servedAt(t, c, "trip")]
+	time.Sleep(time.Second)
+	home.sick.Store(true)
+	servedAt(t, c, "trip")
+	equal(t, "streams to the sick node", home.streams.Load(), 1)
+}

@@ -154,14 +154,25 @@ groups:
         annotations:
           summary: Leaders keep changing. Look for a starved node, a slow disk or a lossy network.
 
+      # A node that looks well while it leads nothing is sick only now and then, for some seconds of each trial.
+      - alert: IntentledgerNodeIsSick
+        expr: max_over_time(intentledger_sick[5m]) == 1
+        for: 6m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is much worse than its peers, and leads nothing. The cause is {{ $labels.cause }}."
+          action: The others carry its load. See "A sick node" in docs/recovery.md.
+
       - alert: IntentledgerSlowDisk
         expr: >
           histogram_quantile(0.99, rate(intentledger_log_sync_seconds_bucket[5m])) > 0.1
           or intentledger_disk_stalled == 1
+          or max without (cause) (intentledger_held_up_ratio{cause="disk"}) > 0.05
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "The disk of {{ $labels.instance }} hangs, or takes over 100 ms to sync."
+          summary: "The disk of {{ $labels.instance }} hangs, stalls again and again, or takes over 100 ms to sync."
+          action: Commits go on from the other replicas' disks. See "A sick node" in docs/recovery.md.
 
       # A start can find damage before the node's first scrape, and increase does not see that.
       - alert: IntentledgerDamageFound

@@ -6,7 +6,7 @@
 ## Slow nodes
 
 A leader that hears no majority steps down after 500 ms. A node whose shard is held up says so, and its peers wait up to 1.5 s. One whose log write has hung for 1 s, while its peers' have not, gives up its leaderships.
-One whose writes have taken over three times a peer's, plus 6 ms (24 ms with over four times the load), for 3 s hands them over. It takes them back after 5 s at the soonest, and up to 3 minutes if that keeps happening.
+[Sick nodes](sick-nodes.md) has the rules for one that is only slow.
 A move that waits 10 s for a silent node goes to another. A node that returns is sent what it missed at a pace, except for partitions that have no majority without it.
 
 ## Suspicion

@@ -134,3 +134,16 @@ tests:
       - { expr: *firing, eval_time: 95m }
       - { expr: *firing, eval_time: 105m, exp_samples: [{ labels: '{alertname="IntentledgerJobBehind"}', value: 1 }] }
       - { expr: *firing, eval_time: 130m }
+  - interval: 1m
+    input_series:
+      # a is sick once, for a moment. b fails a trial every three minutes. The disk of c stalls for an eighth of the time.
+      - { series: 'intentledger_sick{instance="a", cause="packet_loss"}', values: 0x5 1 0x14 }
+      - { series: 'intentledger_sick{instance="b", cause="cpu"}', values: 1 0 0 1 0 0 1 0 0 1 0 0 1 }
+      - { series: 'intentledger_held_up_ratio{instance="a", cause="disk"}', values: 0.01x20 }
+      - { series: 'intentledger_held_up_ratio{instance="c", cause="disk"}', values: 0.12x20 }
+    promql_expr_test:
+      - expr: count by (alertname, instance, cause) (last_over_time(ALERTS{alertstate="firing", instance!=""}[15m]))
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="IntentledgerNodeIsSick", instance="b", cause="cpu"}', value: 1 }
+          - { labels: '{alertname="IntentledgerSlowDisk", instance="c"}', value: 1 }

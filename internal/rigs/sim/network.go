@@ -39,6 +39,10 @@ type link struct {
 	losses  int  // faults that make it lose packets
 	metered bool // it has had one
 
+	near     bool          // its packets are counted as a near link's
+	nearLoss float64       // the share of those that are lost
+	extra    time.Duration // that each then takes
+
 	divertedTo *machine // a double, which gets what is sent over this link
 }
 
@@ -89,6 +93,8 @@ func (w *world) send(from *process, addr string, e *wire.Envelope) {
 	l := w.link(from.machine, to)
 	if l.metered && l.cuts == 0 {
 		w.meter(from, addr, l)
+	} else if l.near && l.cuts == 0 {
+		w.meterNear(from, addr, l)
 	}
 	switch {
 	case l.cuts > 0:

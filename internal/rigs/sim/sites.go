@@ -80,5 +80,7 @@ func (w *world) meter(from *process, addr string, l *link) {
 	if l.losses > 0 && w.chance(lossyShare) {
 		lost, l.lastAt = 1, max(l.lastAt, w.now+resendAfter)
 	}
-	w.after(transport.SentEvery, func() { from.post(func() { from.node.Sent(addr, 1, lost) }) })
+	w.after(transport.SentEvery, func() {
+		from.post(func() { from.node.Sent(nil, map[string]*wire.Packets{addr: {Sent: 1, Lost: int32(lost)}}) })
+	})
 }

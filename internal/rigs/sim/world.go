@@ -67,6 +67,9 @@ func newWorld(seed uint64, o Options) *world {
 	if hasLateAnswers(seed) {
 		w.shapeForLateAnswers()
 	}
+	if hasSickness(seed) {
+		w.shapeForSickness()
+	}
 	if o.Length != 0 {
 		w.length = o.Length
 	}

@@ -35,15 +35,16 @@ import (
 // A fakeHost answers at once what its answer function has a reply for, and holds the rest
 // until they are abandoned or released.
 type fakeHost struct {
-	replaced  chan string
-	sockets   *socket.Set
-	answer    func(*wire.Command) *wire.Reply
-	directory atomic.Pointer[wire.Directory]
-	submits   atomic.Int64
-	behind    time.Duration // The machine's clock, by the cluster's.
-	doubt     time.Duration
-	stuck     atomic.Bool
-	freshness *node.Freshness // nil for node.Current
+	dismissals atomic.Int32
+	replaced   chan string
+	sockets    *socket.Set
+	answer     func(*wire.Command) *wire.Reply
+	directory  atomic.Pointer[wire.Directory]
+	submits    atomic.Int64
+	behind     time.Duration // The machine's clock, by the cluster's.
+	doubt      time.Duration
+	stuck      atomic.Bool
+	freshness  *node.Freshness // nil for node.Current
 
 	admitForward node.AdmitForward
 
@@ -60,6 +61,8 @@ func (h *fakeHost) Time() time.Time { return time.Now().Add(h.behind) }
 func (h *fakeHost) TimeDoubt() time.Duration { return h.doubt }
 
 func (h *fakeHost) Replaced() <-chan string { return h.replaced }
+
+func (h *fakeHost) Dismissals() int { return int(h.dismissals.Load()) }
 
 func (h *fakeHost) Stuck() bool { return h.stuck.Load() }
 

@@ -36,3 +36,21 @@ func TestOnlyClientsThatWaitForAStuckShardAreSentAway(t *testing.T) {
 	f.fake.release()
 	idle.results(1)
 }
+
+func TestASickNodeEndsItsStreamsAndServesThoseThatComeBack(t *testing.T) {
+	f := start(t, setup{answer: holdAll})
+	stream := f.open("")
+	stream.send(read(1))
+	f.awaitHeld(1)
+	f.fake.dismissals.Add(1)
+	if err := stream.end(); status.Code(err) != codes.Unavailable {
+		t.Errorf("the stream ended with %v", err)
+	}
+
+	f.awaitHeld(0)
+	again := f.open("")
+	again.send(read(1))
+	f.awaitHeld(1)
+	f.fake.release()
+	again.results(1)
+}

@@ -11,8 +11,8 @@ import (
 	"connectrpc.com/connect/v2"
 )
 
-// A supervisor ends the streams that have stalled, wait for a stuck shard, or whose key has been revoked. There is one for
-// all, so that a stream needs no timer and no goroutine.
+// A supervisor ends the streams that have stalled, wait for a stuck shard, or whose key has been revoked, and those of a
+// sick node. There is one for all, so that a stream needs no timer and no goroutine.
 type supervisor struct {
 	mu        sync.Mutex
 	exchanges []*exchange
@@ -91,13 +91,13 @@ func (s *supervisor) dueBy(now time.Duration, due []*exchange) (_ []*exchange, n
 	return due, next
 }
 
-func (s *supervisor) run(ctx context.Context) {
-	context.AfterFunc(ctx, func() {
-		for _, x := range s.shuffled() {
-			x.end(context.Cause(ctx))
+func (s *supervisor) run(ctx context.Context, host Host) {
+	context.AfterFunc(ctx, func() { s.endAll(context.Cause(ctx)) })
+	for dismissals := 0; ctx.Err() == nil; time.Sleep(superviseEvery) {
+		before := dismissals
+		if dismissals = host.Dismissals(); dismissals > before {
+			s.endAll(errSick)
 		}
-	})
-	for ; ctx.Err() == nil; time.Sleep(superviseEvery) {
 		s.mu.Lock()
 		served, since := 0, uptime()-time.Second
 		for _, x := range s.exchanges {
@@ -112,6 +112,14 @@ func (s *supervisor) run(ctx context.Context) {
 		s.mu.Unlock()
 	}
 }
+
+func (s *supervisor) endAll(why error) {
+	for _, x := range s.shuffled() {
+		x.end(why)
+	}
+}
+
+var errSick = connect.NewError(connect.CodeUnavailable, "this node is short of CPU or has a bad network, so use another; a write may or may not have landed")
 
 // fault returns the reason, if there is one, why the stream must end.
 func (x *exchange) fault() error {

@@ -214,9 +214,9 @@ func (h *Host) arriving(from string) {
 	run.runners[node.Control].Post(func() { run.node.Arriving(from) })
 }
 
-func (h *Host) sent(addr string, packets, lost int) {
+func (h *Host) sent(near, far map[string]*wire.Packets) {
 	run := h.current.Load()
-	run.runners[node.Control].Post(func() { run.node.Sent(addr, packets, lost) })
+	run.runners[node.Control].Post(func() { run.node.Sent(near, far) })
 }
 
 func (h *Host) broken(addr string, refused bool) {

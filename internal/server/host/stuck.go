@@ -52,3 +52,6 @@ func (h *Host) HeldUp(c *node.Call) bool {
 	i, ok := run.node.AssignedTo(c)
 	return ok && run.runners[i].stuck()
 }
+
+// Dismissals changes whenever the node is sick, and its clients should look for another.
+func (h *Host) Dismissals() int { return h.current.Load().node.Dismissals() }

@@ -96,6 +96,8 @@ func (m *Metrics) unready(ctx context.Context, mustBeWhole bool) error {
 		return errors.New("this node is in no cluster")
 	case v.DiskStalled:
 		return errors.New("a write to this node's disk hangs")
+	case v.SlowsForwards:
+		return errors.New("this node is short of CPU, or has a bad network")
 	case v.ShardStuck:
 		return errors.New("one of this node's shards is stuck")
 	case v.Held > 0 && v.Leaderless == v.Held:

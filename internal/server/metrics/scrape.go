@@ -8,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
+	"intentledger/internal/server/peers"
 	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
 )
@@ -39,6 +40,7 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	s.collectJobs(out)
 	s.collectAccounts(out)
 	s.collectEnvelopes(out)
+	s.collectHealth(out)
 	out <- histogram(describe("log_sync_seconds", "Time to write a frame of the log and sync it."), &s.LogSyncs)
 
 	counter := func(name, help string, value uint64) {
@@ -87,6 +89,15 @@ func (s *scrape) collectEnvelopes(out chan<- prometheus.Metric) {
 	sent := describe("peer_messages_total", "Messages that this node sent to other nodes, by their main purpose.", "purpose")
 	for purpose, count := range s.Envelopes {
 		out <- prometheus.MustNewConstMetric(sent, prometheus.CounterValue, float64(count), wire.Purpose(purpose).String())
+	}
+}
+
+func (s *scrape) collectHealth(out chan<- prometheus.Metric) {
+	heldUp := describe("held_up_ratio", "The share of this node's time, packets or pings that a cause has lately held up.", "cause")
+	sick := describe("sick", "1 while a cause makes this node much worse than its peers, so that it hands its leaderships over.", "cause")
+	for cause := range peers.Causes {
+		out <- gauge(heldUp, s.HeldUp[cause].Ratio(), cause.String())
+		out <- gauge(sick, float64(bit(s.Sick[cause])), cause.String())
 	}
 }
 

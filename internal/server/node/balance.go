@@ -13,19 +13,17 @@ const slowWrite = 250 * time.Millisecond
 
 // balancing weighs the node against its peers; see package balance.
 type balancing struct {
-	scales        balance.Scales
-	rest          balance.Rest
-	stalls        balance.Stalls
-	weighAt       time.Duration
-	weighing      bool
-	load          int
-	writeTime     time.Duration
-	longestCostly time.Duration // as of the last weighing
+	scales    balance.Scales
+	weighAt   time.Duration
+	weighing  bool
+	load      int
+	writeTime time.Duration
+	preferred int // groups of which it is the preferred leader
 }
 
 func (n *control) health() peers.Health {
 	health := peers.Health{
-		Load: n.load, WriteTime: n.writeTime, Stalled: n.stalls.Lately(n.Clock().Uptime),
+		Load: n.load, WriteTime: n.writeTime, Stalled: n.delays.Stalled(n.Clock().Uptime), HeldUp: n.judge.HeldUp(),
 		MemoryShort: n.config.MemoryShort != nil && n.config.MemoryShort(),
 		Strained:    n.anyReport(func(r shard.Report) bool { return r.Strained }),
 	}
@@ -49,30 +47,25 @@ func (n *control) tickWriteTimes() {
 func (n *control) tickBalance() {
 	n.tickWriteTimes()
 	if n.anyReport(func(r shard.Report) bool { return r.CatchingUp }) {
-		n.rest.CatchingUp(n.now)
+		n.judge.Rest(n.now)
 	}
 	if n.weighing || n.now < n.weighAt {
 		return
 	}
 	n.weighing, n.weighAt = true, n.now+balance.WeighEvery
-	n.writeTime = balance.WriteTimeWithout(n.diskWatch.TakeWriteTime(n.Disk().Disk, n.now), n.longestCostly)
-	askShards(n, unlimited, func(s *shard.Shard, answer func(shard.Weight)) { answer(s.Weigh()) }, func(weights []shard.Weight) {
-		n.weighing, n.load, n.longestCostly = false, 0, 0
-		for _, weight := range weights {
-			n.load += weight.Load
-			n.longestCostly = max(n.longestCostly, weight.LongestCostly)
+	n.writeTime, n.preferred = n.diskWatch.TakeWriteTime(n.Disk().Disk, n.now), 0
+	for _, group := range n.heldGroups() {
+		if n.dir.Placements[group].Target[0] == n.id {
+			n.preferred++
 		}
-		n.shedLeaders(n.set.Shards, n.scales.Weigh(n.health(), n.Peers.All()))
-	})
-}
-
-// A starved node that serves fewer requests a second than this holds few up, and leaves the verdict to the scales.
-const leastStarvedLoad = 50
-
-func (n *control) noteLateness(late time.Duration) {
-	if n.stalls.Note(n.Clock().Uptime, late) && n.load >= leastStarvedLoad {
-		n.shedLeaders(n.set.Shards, balance.Starved(n.Peers.All()))
 	}
+	askShards(n, unlimited, func(s *shard.Shard, answer func(int)) { answer(s.Weigh()) }, func(loads []int) {
+		n.weighing, n.load = false, 0
+		for _, load := range loads {
+			n.load += load
+		}
+		n.shedLeaders(n.set.Shards, n.scales.Weigh(n.load, n.Peers.All()))
+	})
 }
 
 // shedLeaders asks one shard after another, since only one partition may move to a lighter peer.
@@ -82,22 +75,8 @@ func (n *control) shedLeaders(shards []*shard.Shard, verdict balance.Verdict) {
 	}
 	s := shards[0]
 	s.Post(func() {
-		shed := s.ShedLeaders(verdict)
-		n.Post(func() {
-			if shed.ToFaster {
-				n.stayAway()
-			}
-			if !shed.ToLighter {
-				n.shedLeaders(shards[1:], verdict)
-			}
-		})
+		if toLighter := s.ShedLeaders(verdict); !toLighter {
+			n.Post(func() { n.shedLeaders(shards[1:], verdict) })
+		}
 	})
-}
-
-func (n *control) stayAway() {
-	away := n.rest.TooSlow(n.now)
-	if away > 0 {
-		n.publishCondition()
-		n.Log.Warn("much slower than its peers: handing leaderships over", "write_time", n.writeTime, "for_at_least", away)
-	}
 }

@@ -101,5 +101,8 @@ func (n *control) saveSeen() {
 func (n *control) envelopeWithClock(to uint64) *wire.Envelope {
 	e := n.Envelope(to)
 	e.Clock, e.Link = n.keeper.Word(to), n.Peers.Of(to).Verdict()
+	if e.Packets == nil { // It may be both.
+		e.Packets = n.Peers.Of(to).TellPackets()
+	}
 	return e
 }

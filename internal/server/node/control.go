@@ -32,6 +32,7 @@ type control struct {
 	contacts
 	timekeeping
 	balancing
+	judging
 	lining
 	shunning
 	sampling
@@ -64,13 +65,13 @@ func newControl(c Config, uptime time.Duration, wallMs int64) *control {
 
 // Advance implements Loop.
 func (n *control) Advance(uptime time.Duration, wallMs int64) {
-	late := uptime - n.Clock().Uptime - TickEvery
+	since := uptime - n.Clock().Uptime
 	n.Shard.Advance(uptime, wallMs)
 	n.now = n.Clock().Now
-	n.observer.RanLate(n.now, late)
+	n.observer.RanLate(n.now, since-TickEvery)
 	n.readClock(wallMs)
 	n.followCopy()
-	n.noteLateness(late)
+	n.notePass(since)
 }
 
 // Flush implements Loop.
@@ -99,6 +100,7 @@ func (n *control) tick() {
 	n.tickShunning()
 	n.tickPeers()
 	n.tickBalance()
+	n.tickHealth()
 	n.tickLine()
 	n.tickBacklogs()
 	n.publishCondition()
@@ -111,7 +113,10 @@ func (n *control) tick() {
 func (n *control) publishCondition() {
 	condition := shard.Condition{
 		Health:        n.health(),
-		Resting:       n.rest.Resting(n.now),
+		Resting:       n.judge.Resting(n.now),
+		ReturnGap:     n.judge.ReturnGap(n.now, n.preferred),
+		Sick:          n.judge.Sick(),
+		Dismissals:    n.dismissals,
 		Line:          n.lines.News(n.now),
 		Backlogged:    n.backlogs.Any(n.now),
 		DistrustsKeys: n.config.DistrustsKeys != nil && n.config.DistrustsKeys(),

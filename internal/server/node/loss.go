@@ -8,6 +8,7 @@ import (
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/peers"
 	"intentledger/internal/server/shard"
+	"intentledger/internal/server/wire"
 )
 
 // If a group here has had no leader for leaderlessFor, it may need a peer that is shunned. The node then shuns none for a
@@ -23,12 +24,17 @@ type shunning struct {
 	heldIn *directory.Map // by this version
 }
 
-// Sent reports how many packets have gone to a distant peer address since the last call, and how many were lost. It is for the control loop.
-func (n *Node) Sent(addr string, packets, lost int) {
+// Sent reports the packets that have gone to near and to far peer addresses since the last call. It is for the control loop.
+func (n *Node) Sent(near, far map[string]*wire.Packets) {
 	c := n.control
 	for _, p := range c.Peers.All() {
-		if c.dir.Member(p.ID).GetPeerAddr() == addr {
-			p.Sent(c.now, packets, lost)
+		addr := c.dir.Member(p.ID).GetPeerAddr()
+		if count := far[addr]; count != nil {
+			p.Sent(c.now, int(count.Sent), int(count.Lost))
+		}
+		if count := near[addr]; count != nil {
+			p.SentNear(count)
+			c.notePackets(p.ID, count)
 		}
 	}
 }

@@ -108,6 +108,7 @@ func (n *control) receiveInside(from string, e *wire.Envelope) {
 	peer := n.Peers.Of(e.From)
 	if e.Ping || e.Pong {
 		peer.HeardVerdict(n.now, e.Link)
+		n.notePackets(e.From, e.Packets)
 	}
 	peer.Heard(n.now, shard.HealthOf(e), e.Busy)
 	n.hearOfLines(e)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"intentledger/internal/server/chores"
+	"intentledger/internal/server/peers"
 	"intentledger/internal/server/shard"
 	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
@@ -76,6 +77,10 @@ func (n *control) ownVitals() *tally.Vitals {
 		return v
 	}
 	v.Member, v.DiskStalled = !n.removed(), n.condition.Load().DiskStalled
+	v.HeldUp, v.SlowsForwards = n.judge.HeldUp(), n.judge.SlowsForwards()
+	for cause := range peers.Causes {
+		v.Sick[cause] = n.judge.SickOf(cause)
+	}
 	v.Rebuilding = n.anyReport(func(r shard.Report) bool { return r.Rebuilding })
 	v.Recovering = n.anyReport(func(r shard.Report) bool { return !r.Recovered })
 	v.Partitions = int(n.dir.Groups()) - 1

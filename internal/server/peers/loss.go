@@ -43,7 +43,7 @@ type loss struct {
 // Sent takes the packets sent to the peer since the last call, and how many had to be sent again. That
 // may be less than 0, if earlier ones turn out to have arrived after all.
 func (p *Peer) Sent(now time.Duration, packets, lost int) {
-	p.ownUntil = now + verdictHoldsFor
+	p.ownUntil, p.nearLink = now+verdictHoldsFor, nearLink{}
 	for i, test := range lossTests {
 		more := min(float64(lost)-test.bearable*float64(packets), mostEvidence)
 		p.evidence[i] = min(max(0, p.evidence[i]+more), test.proof)
@@ -115,5 +115,5 @@ func (p *Peer) tickLoss(now time.Duration) (ping bool) {
 	if now >= p.ownUntil || p.lossy && !p.Neighbour && now-p.usedAt > verdictHoldsFor {
 		p.acquit()
 	}
-	return (p.Lossy() || p.eitherShuns()) && now-p.askedAt >= pingLossyEvery
+	return (p.Lossy() || p.eitherShuns() || p.Neighbour && p.untold.GetLost() != 0) && now-p.askedAt >= pingLossyEvery
 }

@@ -42,6 +42,7 @@ type Health struct {
 	MemoryShort bool
 	GrowthPerS  int           // Bytes that its live tasks may gain, or 0 for any number.
 	Load        int           // Requests a second at its leaders.
+	HeldUp      [Causes]Share // Of its work, by each cause.
 	WriteTime   time.Duration // The mean of its log's writes in the last second, or 0 if it had none.
 }
 
@@ -61,6 +62,7 @@ type Peer struct {
 	watch
 	history
 	loss
+	nearLink
 }
 
 // Status may be called from any goroutine. The result must not be changed.

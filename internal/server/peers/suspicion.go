@@ -1,6 +1,9 @@
 package peers
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // This file decides when a neighbour is suspected, which is well before it is silent. A suspicion
 // may cost an election, so it is raised only where recent history says that a live peer would have
@@ -108,7 +111,7 @@ func (p *Peer) unsteady(now time.Duration) bool { return now < p.unsteadyUntil }
 // Answered notes that the envelope just heard was the answer to a ping. A long link that is in steady
 // use has no long gaps, so only its round trip shows how long a ping must be waited for.
 func (p *Peer) Answered(now time.Duration) {
-	p.askedSince = 0
+	p.lastTrip, p.askedSince = cmp.Or(p.UnansweredFor(now), p.lastTrip), 0
 	p.publish(now)
 	if p.timedAt != 0 {
 		p.delays.note(now, now-p.timedAt)

@@ -71,7 +71,7 @@ func (r *Replica) jitter(d time.Duration) time.Duration { return election.Jitter
 func (r *Replica) couldNotServe() bool { return r.Damaged() || r.Loading() || r.stale }
 
 func (r *Replica) turn() int {
-	return election.Turn(r.placement().Target, r.self, r.leader, r.couldNotServe())
+	return election.Turn(r.placement().Target, r.self, r.leader, r.couldNotServe() || r.host.Sick())
 }
 
 func (r *Replica) heardLeader(term uint64) {
@@ -190,34 +190,31 @@ func (r *Replica) tickFollower() {
 // for that in a better site than the leader's.
 func (r *Replica) reclaim() {
 	preferred := r.placement().Target[0] == r.self || r.host.Outranks(r.self, r.leader) && r.standsIn()
-	if !preferred || r.couldNotServe() {
-		return
+	if preferred && r.mayAskToLead() && r.host.TakeTurnToReturn() {
+		r.timer.PostponeReclaim()
+		r.raft.AskToLead()
 	}
-	r.timer.PostponeReclaim()
-	r.askToLead()
 }
 
-// standIn asks for the leadership if this replica is first in turn after members that are gone. It may have
+// standIn asks for the leadership if this replica is first in turn after members that are gone or resting. It may have
 // lost the election for want of the old leader's last entry. If it did so in all its groups, the winner's node
 // would carry all the lost node's load.
 func (r *Replica) standIn() {
-	if r.standsIn() && !r.couldNotServe() {
-		r.askToLead()
+	if r.standsIn() && r.mayAskToLead() {
+		r.raft.AskToLead()
 	}
 }
 
 func (r *Replica) standsIn() bool {
 	order := r.placement().Target
-	first := slices.IndexFunc(order, func(id uint64) bool { return !r.host.Gone(id) })
+	first := slices.IndexFunc(order, func(id uint64) bool { return !r.host.Gone(id) && (id == r.leader || !r.host.Rests(id)) })
 	return first > 0 && order[first] == r.self
 }
 
-func (r *Replica) askToLead() {
+func (r *Replica) mayAskToLead() bool {
 	_, _, commit := r.log.HardState()
 	upToDate := r.applied.Index >= min(commit, r.synced.Index)
-	if upToDate && !r.host.Resting() && r.host.Now() >= r.deliveries.reclaimAt {
-		r.raft.AskToLead()
-	}
+	return upToDate && !r.couldNotServe() && !r.host.Resting() && r.host.Now() >= r.deliveries.reclaimAt
 }
 
 func (r *Replica) tickLeader(now time.Duration) {

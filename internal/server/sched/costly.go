@@ -46,17 +46,7 @@ func (q *Queue) noteCost(n *namespace, hash uint64, took time.Duration) {
 		return
 	}
 	n.costly[hash] = task
-	if took > slowCall && task.slowCalls >= provenAfter {
-		s.longestCostly = max(s.longestCostly, took)
-		if s.now < s.freshUntil {
-			q.costlyRestUntil = max(q.costlyRestUntil, s.now) + (1+restPerCost)*took
-		}
+	if took > slowCall && task.slowCalls >= provenAfter && s.now < s.freshUntil {
+		q.costlyRestUntil = max(q.costlyRestUntil, s.now) + (1+restPerCost)*took
 	}
-}
-
-// TakeLongestCostly returns the longest call of a costly task since it was last asked, or 0.
-func (s *Scheduler) TakeLongestCostly() time.Duration {
-	longest := s.longestCostly
-	s.longestCostly = 0
-	return longest
 }

@@ -38,8 +38,6 @@ type Scheduler struct {
 	returns
 	delays
 
-	longestCostly time.Duration
-
 	writes      int // pulled in this second
 	writesPerS  int
 	secondEndAt time.Duration

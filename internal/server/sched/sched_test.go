@@ -51,9 +51,6 @@ func TestTasksWhoseSmallCallsAreCostlyDelayNoOther(t *testing.T) {
 	if worst := m.bystanders("", time.Second); worst > 50*ms {
 		t.Errorf("four writes in a row took %v", worst)
 	}
-	if longest := m.TakeLongestCostly(); longest < 5*ms {
-		t.Errorf("the costly calls are put at %v", longest)
-	}
 }
 
 func TestATaskThatMetAPauseIsNotStarvedByAnotherQueuesCostlyTask(t *testing.T) {

@@ -101,6 +101,8 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 	e.Load, e.WriteUs, e.Strained, e.MemoryShort = uint32(own.Load), uint32(own.WriteTime.Microseconds()), own.Strained, own.MemoryShort
 	e.GrowthPerS, e.Stalled = uint32(min(uint64(own.GrowthPerS), math.MaxUint32)), own.Stalled
 	e.LineMs, e.ToldLineMs = uint32(own.Line.Own.Milliseconds()), uint32(own.Line.Told.Milliseconds())
+	e.HeldUpByCpu, e.HeldUpByLoss = uint32(own.HeldUp[peers.Processor]), uint32(own.HeldUp[peers.Loss])
+	e.HeldUpByRoundTrip, e.HeldUpByDisk = uint32(own.HeldUp[peers.RoundTrip]), uint32(own.HeldUp[peers.Disk])
 	if own.Resting {
 		e.Load = peers.RestingLoad // So nobody offers it a leadership.
 	}
@@ -116,6 +118,10 @@ func HealthOf(e *wire.Envelope) peers.Health {
 	return peers.Health{
 		Leaving: e.Leaving, Strained: e.Strained, Stalled: e.Stalled, MemoryShort: e.MemoryShort, GrowthPerS: int(e.GrowthPerS),
 		Load: int(e.Load), WriteTime: time.Duration(e.WriteUs) * time.Microsecond,
+		HeldUp: [...]peers.Share{
+			peers.Processor: peers.Share(e.HeldUpByCpu), peers.Loss: peers.Share(e.HeldUpByLoss),
+			peers.RoundTrip: peers.Share(e.HeldUpByRoundTrip), peers.Disk: peers.Share(e.HeldUpByDisk),
+		},
 	}
 }
 

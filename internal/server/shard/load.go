@@ -7,6 +7,7 @@ import (
 	"intentledger/internal/server/balance"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/loop"
+	"intentledger/internal/server/peers"
 	"intentledger/internal/server/replica"
 )
 
@@ -47,6 +48,17 @@ func (h replicaHost) MayCopy() bool   { return h.s.copyCredit > 0 }
 func (h replicaHost) Copied(size int) { h.s.copyCredit -= size }
 func (h replicaHost) Resting() bool   { return h.s.Node.Condition().Resting }
 
+func (h replicaHost) Rests(member uint64) bool {
+	return member != h.s.id && h.s.link(member).Status().Load == peers.RestingLoad
+}
+
+func (h replicaHost) Sick() bool { return h.s.Node.Condition().Sick }
+
+func (h replicaHost) TakeTurnToReturn() bool {
+	at, now := h.s.returnAt.Load(), h.s.clock.Uptime
+	return int64(now) >= at && h.s.returnAt.CompareAndSwap(at, int64(now+h.s.Node.Condition().ReturnGap))
+}
+
 func (h replicaHost) MayHandBack(r *replica.Replica, to uint64) bool {
 	preferred := h.s.link(to).Status()
 	own, other := h.s.Node.Condition().Health, preferred.Health
@@ -81,45 +93,33 @@ func (s *Shard) tickLoad() {
 	}
 }
 
-// Weight is what a shard's leaders have had to do.
-type Weight struct {
-	Load          int           // requests a second
-	LongestCostly time.Duration // of the calls of tasks whose calls are slow
-}
-
-// Weigh is called once in each balance.WeighEvery.
-func (s *Shard) Weigh() Weight {
-	weight := Weight{LongestCostly: s.scheduler.TakeLongestCostly()}
+// Weigh returns the requests a second at the shard's leaders. It is called once in each balance.WeighEvery.
+func (s *Shard) Weigh() (load int) {
 	for _, r := range s.replicas {
 		g := &s.groups[r.Group()]
 		g.load, g.served = (g.load+g.served)/2, 0
 		if r.Serving() {
-			weight.Load += g.load
+			load += g.load
 		}
 	}
-	return weight
+	return load
 }
 
-// Shed says why leaderships have been handed over.
-type Shed struct{ ToFaster, ToLighter bool }
-
-// ShedLeaders hands over the leaderships that a verdict calls for.
-func (s *Shard) ShedLeaders(verdict balance.Verdict) (shed Shed) {
+// ShedLeaders hands over the leaderships that a verdict calls for, and reports whether one goes to a lighter peer.
+func (s *Shard) ShedLeaders(verdict balance.Verdict) (toLighter bool) {
 	for _, r := range s.replicas {
 		if r.Leader() != s.id { // A slow leader may have stopped serving.
 			continue
 		}
 		// In the placement's order, which spreads a node's partitions over its peers.
 		for _, id := range s.dir.Placements[r.Group()].Target {
-			if verdict.Faster(id) && r.HandTo(id) {
-				shed.ToFaster = true
+			if verdict.Healthier(id) && r.HandTo(id) {
 				break
 			}
 			if verdict.Lighter(id, s.groups[r.Group()].load) && !(replicaHost{s}).Outranks(s.id, id) && r.HandTo(id) {
-				shed.ToLighter = true
-				return shed
+				return true
 			}
 		}
 	}
-	return shed
+	return false
 }

@@ -53,7 +53,10 @@ type Node interface {
 // Condition is what the control loop has last found out about its own node.
 type Condition struct {
 	peers.Health
-	Resting     bool // It wants no leaderships.
+	Resting     bool          // It wants no leaderships.
+	ReturnGap   time.Duration // between two that it asks back
+	Sick        bool
+	Dismissals  int // how often it has sent its clients away
 	DiskStalled bool
 	Line        leases.LineNews
 	Backlogged  bool // As in leases.Backlogs.
@@ -91,8 +94,9 @@ type Config struct {
 // Set is the shards of a node, and what they have in common.
 type Set struct {
 	Config
-	Shards []*Shard
-	time   atomic.Pointer[clock.Time]
+	Shards   []*Shard
+	time     atomic.Pointer[clock.Time]
+	returnAt atomic.Int64 // the uptime from which the node may ask for its next leadership
 
 	// Join sets these, before any shard enters the cluster.
 	id     uint64

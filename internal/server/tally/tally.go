@@ -9,6 +9,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
+	"intentledger/internal/server/peers"
 	"intentledger/internal/server/wire"
 )
 
@@ -24,6 +25,11 @@ type Vitals struct {
 	ShardStuck                      bool // A shard's loop does not answer, so its part of these values is old.
 	TakesNoKey                      bool // It asks for keys, and cannot tell which were revoked.
 	Stranded                        bool // The node holds no partition, and reaches no partition's leader.
+
+	// By each cause: the share of the node's work that it holds up, and whether it makes the node sick.
+	HeldUp        [peers.Causes]peers.Share
+	Sick          [peers.Causes]bool
+	SlowsForwards bool // It is sick, and not only of its disk.
 
 	ScrubProgress     float64 // From 0 to 1.
 	ScrubFinishedAtMs int64

@@ -15,7 +15,8 @@ func TestAFarPeersGroupsTakeLanesAndKeepTheirOrder(t *testing.T) {
 	far.count = func(net.Conn) tcpCounts {
 		return tcpCounts{leastRoundTrip: 80 * time.Millisecond, packets: packets.Load()}
 	}
-	a, b := start(t, Config{Sent: func(_ string, packets, _ int) { reports <- packets }}, far), plain(t)
+	b := plain(t)
+	a := start(t, Config{Sent: func(_, far map[string]*wire.Packets) { reports <- int(far[b.Addr()].GetSent()) }}, far)
 	sendUntilHeard(t, a, b)
 
 	const groups, rounds = 3, 50

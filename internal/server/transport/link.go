@@ -36,7 +36,7 @@ func (p *peer) dial() (*link, error) {
 		cancel()
 		return l, nil
 	}
-	context.AfterFunc(ctx, t.meterIfFar(p.addr, tcp))
+	context.AfterFunc(ctx, t.meter(p.addr, tcp))
 	go func() {
 		// The peer sends nothing, so a read returns only when the connection is over.
 		defer cancel()

@@ -44,7 +44,7 @@ func Split(e *wire.Envelope) (signs, data *wire.Envelope) {
 	}
 	signs, data = headerOf(e), headerOf(e)
 	signs.Ping, signs.Pong, signs.Busy, signs.Receiving, signs.Successions = e.Ping, e.Pong, e.Busy, e.Receiving, e.Successions
-	signs.Clock, signs.Link = e.Clock, e.Link
+	signs.Clock, signs.Link, signs.Packets = e.Clock, e.Link, e.Packets
 	data.Directory, data.Delta, data.Greeting = e.Directory, e.Delta, e.Greeting
 	partition(e.Messages, isRaftSign, &signs.Messages, &data.Messages)
 	partition(e.Forwards, isRenewal, &signs.Forwards, &data.Forwards)
@@ -59,6 +59,7 @@ func headerOf(e *wire.Envelope) *wire.Envelope {
 		Cluster: e.Cluster, From: e.From, To: e.To, ToRemoved: e.ToRemoved, Run: e.Run, DirectoryVersion: e.DirectoryVersion, WallMs: e.WallMs,
 		Load: e.Load, Leaving: e.Leaving, WriteUs: e.WriteUs, Strained: e.Strained, MemoryShort: e.MemoryShort, GrowthPerS: e.GrowthPerS,
 		LineMs: e.LineMs, ToldLineMs: e.ToldLineMs, Stalled: e.Stalled,
+		HeldUpByCpu: e.HeldUpByCpu, HeldUpByLoss: e.HeldUpByLoss, HeldUpByRoundTrip: e.HeldUpByRoundTrip, HeldUpByDisk: e.HeldUpByDisk,
 		Messages: header.Messages, Forwards: header.Forwards, Answers: header.Answers,
 	}
 	return header

@@ -39,8 +39,8 @@ type Config struct {
 	// Arriving says that a long transfer from that address has got further. It comes at most once in each
 	// ArrivingEvery for a connection, and must not block.
 	Arriving func(from string)
-	// Sent says, once in each SentEvery, how many packets have gone to a far peer, and how many were lost. It must not block.
-	Sent func(addr string, packets, lost int)
+	// Sent says, once in each SentEvery, how many packets have gone to near and to far peers, by address. It must not block.
+	Sent func(near, far map[string]*wire.Packets)
 	// Broken says that envelopes for addr may have been lost. With refused, nothing listens there:
 	// the peer's process is dead.
 	Broken func(addr string, refused bool)
@@ -103,7 +103,8 @@ type Transport struct {
 
 	mu       sync.Mutex
 	peers    map[route]*peer     // Nil after Close.
-	meters   map[string][]*meter // Of the connections to each far peer. No slice is changed.
+	meters   map[string][]*meter // Of the connections to each peer. No slice is changed.
+	far      map[string]bool
 	metering sync.Once
 }
 
@@ -133,6 +134,7 @@ func listen(c Config, l limits) (*Transport, error) {
 		closing:  make(chan struct{}),
 		peers:    map[route]*peer{},
 		meters:   map[string][]*meter{},
+		far:      map[string]bool{},
 	}
 	t.closed, t.cut = context.WithCancel(context.Background())
 	context.AfterFunc(t.closed, sockets.Close)

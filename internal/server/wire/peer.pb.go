@@ -109,11 +109,17 @@ type Envelope struct {
 	// The sender is in the middle of a long transfer from the recipient, and more of it has just come. Only a hint.
 	Receiving bool `protobuf:"varint,40,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	// How long a line of TLS handshakes has stood at the sender, and the longest that another node has told it of its own.
-	LineMs        uint32 `protobuf:"varint,150,opt,name=line_ms,json=lineMs,proto3" json:"line_ms,omitempty"`
-	ToldLineMs    uint32 `protobuf:"varint,151,opt,name=told_line_ms,json=toldLineMs,proto3" json:"told_line_ms,omitempty"`
-	Link          Link   `protobuf:"varint,152,opt,name=link,proto3,enum=intentledger.wire.Link" json:"link,omitempty"` // With a ping or a pong.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LineMs     uint32   `protobuf:"varint,150,opt,name=line_ms,json=lineMs,proto3" json:"line_ms,omitempty"`
+	ToldLineMs uint32   `protobuf:"varint,151,opt,name=told_line_ms,json=toldLineMs,proto3" json:"told_line_ms,omitempty"`
+	Link       Link     `protobuf:"varint,152,opt,name=link,proto3,enum=intentledger.wire.Link" json:"link,omitempty"` // With a ping or a pong.
+	Packets    *Packets `protobuf:"bytes,201,opt,name=packets,proto3" json:"packets,omitempty"`                        // With a ping or a pong: those to a near recipient since the last.
+	// The ten-thousandths of the sender's work that each cause has lately held up. Release 0.8.0 says none.
+	HeldUpByCpu       uint32 `protobuf:"varint,14,opt,name=held_up_by_cpu,json=heldUpByCpu,proto3" json:"held_up_by_cpu,omitempty"`
+	HeldUpByLoss      uint32 `protobuf:"varint,203,opt,name=held_up_by_loss,json=heldUpByLoss,proto3" json:"held_up_by_loss,omitempty"`
+	HeldUpByRoundTrip uint32 `protobuf:"varint,15,opt,name=held_up_by_round_trip,json=heldUpByRoundTrip,proto3" json:"held_up_by_round_trip,omitempty"`
+	HeldUpByDisk      uint32 `protobuf:"varint,202,opt,name=held_up_by_disk,json=heldUpByDisk,proto3" json:"held_up_by_disk,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -349,6 +355,102 @@ func (x *Envelope) GetLink() Link {
 	return Link_LINK_UNSPECIFIED
 }
 
+func (x *Envelope) GetPackets() *Packets {
+	if x != nil {
+		return x.Packets
+	}
+	return nil
+}
+
+func (x *Envelope) GetHeldUpByCpu() uint32 {
+	if x != nil {
+		return x.HeldUpByCpu
+	}
+	return 0
+}
+
+func (x *Envelope) GetHeldUpByLoss() uint32 {
+	if x != nil {
+		return x.HeldUpByLoss
+	}
+	return 0
+}
+
+func (x *Envelope) GetHeldUpByRoundTrip() uint32 {
+	if x != nil {
+		return x.HeldUpByRoundTrip
+	}
+	return 0
+}
+
+func (x *Envelope) GetHeldUpByDisk() uint32 {
+	if x != nil {
+		return x.HeldUpByDisk
+	}
+	return 0
+}
+
+// What the system has counted on the connections to one peer.
+type Packets struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Sent             uint32                 `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
+	Lost             int32                  `protobuf:"zigzag32,2,opt,name=lost,proto3" json:"lost,omitempty"`                                                   // Less than 0 if earlier ones turn out to have arrived after all.
+	LeastRoundTripUs uint32                 `protobuf:"varint,3,opt,name=least_round_trip_us,json=leastRoundTripUs,proto3" json:"least_round_trip_us,omitempty"` // It is not sent to the peer.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Packets) Reset() {
+	*x = Packets{}
+	mi := &file_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Packets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Packets) ProtoMessage() {}
+
+func (x *Packets) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Packets.ProtoReflect.Descriptor instead.
+func (*Packets) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Packets) GetSent() uint32 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *Packets) GetLost() int32 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
+func (x *Packets) GetLeastRoundTripUs() uint32 {
+	if x != nil {
+		return x.LeastRoundTripUs
+	}
+	return 0
+}
+
 // The sender has been elected in place of a leader that seems to be lost. Only a hint, which a node of level 1 ignores.
 type Succession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -360,7 +462,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_wire_peer_proto_msgTypes[1]
+	mi := &file_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +474,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[1]
+	mi := &file_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +487,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Succession) GetGroup() uint32 {
@@ -423,7 +525,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +537,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +550,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Greeting) GetSelf() *v1.Member {
@@ -546,7 +648,7 @@ type Bid struct {
 
 func (x *Bid) Reset() {
 	*x = Bid{}
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +660,7 @@ func (x *Bid) String() string {
 func (*Bid) ProtoMessage() {}
 
 func (x *Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +673,7 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bid.ProtoReflect.Descriptor instead.
 func (*Bid) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Bid) GetRun() uint64 {
@@ -608,7 +710,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +722,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +735,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -707,7 +809,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +821,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +834,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -810,7 +912,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +924,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +937,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupMessage) GetGroup() uint32 {
@@ -1038,7 +1140,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1152,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1165,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Start) GetMember() uint64 {
@@ -1108,7 +1210,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1222,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1235,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1266,7 +1368,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1380,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1393,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -1326,7 +1428,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1440,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1453,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -1378,7 +1480,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1492,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[11]
+	mi := &file_wire_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1505,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{11}
+	return file_wire_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ask) GetNonce() uint64 {
@@ -1428,7 +1530,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1542,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[12]
+	mi := &file_wire_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1555,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{12}
+	return file_wire_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -1526,7 +1628,7 @@ type Config struct {
 
 func (x *Config) Reset() {
 	*x = Config{}
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1640,7 @@ func (x *Config) String() string {
 func (*Config) ProtoMessage() {}
 
 func (x *Config) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[13]
+	mi := &file_wire_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1653,7 @@ func (x *Config) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Config.ProtoReflect.Descriptor instead.
 func (*Config) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{13}
+	return file_wire_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Config) GetIndex() uint64 {
@@ -1627,7 +1729,7 @@ type Learner struct {
 
 func (x *Learner) Reset() {
 	*x = Learner{}
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1741,7 @@ func (x *Learner) String() string {
 func (*Learner) ProtoMessage() {}
 
 func (x *Learner) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[14]
+	mi := &file_wire_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1754,7 @@ func (x *Learner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Learner.ProtoReflect.Descriptor instead.
 func (*Learner) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{14}
+	return file_wire_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Learner) GetId() uint64 {
@@ -1684,7 +1786,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1798,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[15]
+	mi := &file_wire_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1811,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{15}
+	return file_wire_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PageRequest) GetTerm() uint64 {
@@ -1757,7 +1859,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1871,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[16]
+	mi := &file_wire_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1884,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{16}
+	return file_wire_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Page) GetRequest() *PageRequest {
@@ -1845,7 +1947,7 @@ type EntryRequest struct {
 
 func (x *EntryRequest) Reset() {
 	*x = EntryRequest{}
-	mi := &file_wire_peer_proto_msgTypes[17]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1959,7 @@ func (x *EntryRequest) String() string {
 func (*EntryRequest) ProtoMessage() {}
 
 func (x *EntryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[17]
+	mi := &file_wire_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1972,7 @@ func (x *EntryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryRequest.ProtoReflect.Descriptor instead.
 func (*EntryRequest) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{17}
+	return file_wire_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EntryRequest) GetNonce() uint64 {
@@ -1901,7 +2003,7 @@ type EntryReply struct {
 
 func (x *EntryReply) Reset() {
 	*x = EntryReply{}
-	mi := &file_wire_peer_proto_msgTypes[18]
+	mi := &file_wire_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2015,7 @@ func (x *EntryReply) String() string {
 func (*EntryReply) ProtoMessage() {}
 
 func (x *EntryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[18]
+	mi := &file_wire_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2028,7 @@ func (x *EntryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryReply.ProtoReflect.Descriptor instead.
 func (*EntryReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{18}
+	return file_wire_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EntryReply) GetReport() *Report {
@@ -1974,7 +2076,7 @@ type FoundEntry struct {
 
 func (x *FoundEntry) Reset() {
 	*x = FoundEntry{}
-	mi := &file_wire_peer_proto_msgTypes[19]
+	mi := &file_wire_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2088,7 @@ func (x *FoundEntry) String() string {
 func (*FoundEntry) ProtoMessage() {}
 
 func (x *FoundEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[19]
+	mi := &file_wire_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2101,7 @@ func (x *FoundEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundEntry.ProtoReflect.Descriptor instead.
 func (*FoundEntry) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{19}
+	return file_wire_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FoundEntry) GetIndex() uint64 {
@@ -2020,7 +2122,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\x8d\b\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xeb\t\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -2054,7 +2156,16 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\aline_ms\x18\x96\x01 \x01(\rR\x06lineMs\x12!\n" +
 	"\ftold_line_ms\x18\x97\x01 \x01(\rR\n" +
 	"toldLineMs\x12,\n" +
-	"\x04link\x18\x98\x01 \x01(\x0e2\x17.intentledger.wire.LinkR\x04link\">\n" +
+	"\x04link\x18\x98\x01 \x01(\x0e2\x17.intentledger.wire.LinkR\x04link\x125\n" +
+	"\apackets\x18\xc9\x01 \x01(\v2\x1a.intentledger.wire.PacketsR\apackets\x12#\n" +
+	"\x0eheld_up_by_cpu\x18\x0e \x01(\rR\vheldUpByCpu\x12&\n" +
+	"\x0fheld_up_by_loss\x18\xcb\x01 \x01(\rR\fheldUpByLoss\x120\n" +
+	"\x15held_up_by_round_trip\x18\x0f \x01(\rR\x11heldUpByRoundTrip\x12&\n" +
+	"\x0fheld_up_by_disk\x18\xca\x01 \x01(\rR\fheldUpByDisk\"`\n" +
+	"\aPackets\x12\x12\n" +
+	"\x04sent\x18\x01 \x01(\rR\x04sent\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\x11R\x04lost\x12-\n" +
+	"\x13least_round_trip_us\x18\x03 \x01(\rR\x10leastRoundTripUs\">\n" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
@@ -2220,83 +2331,85 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_wire_peer_proto_goTypes = []any{
 	(Link)(0),              // 0: intentledger.wire.Link
 	(*Envelope)(nil),       // 1: intentledger.wire.Envelope
-	(*Succession)(nil),     // 2: intentledger.wire.Succession
-	(*Greeting)(nil),       // 3: intentledger.wire.Greeting
-	(*Bid)(nil),            // 4: intentledger.wire.Bid
-	(*Forward)(nil),        // 5: intentledger.wire.Forward
-	(*Answer)(nil),         // 6: intentledger.wire.Answer
-	(*GroupMessage)(nil),   // 7: intentledger.wire.GroupMessage
-	(*Start)(nil),          // 8: intentledger.wire.Start
-	(*RaftMessage)(nil),    // 9: intentledger.wire.RaftMessage
-	(*RaftEntry)(nil),      // 10: intentledger.wire.RaftEntry
-	(*Position)(nil),       // 11: intentledger.wire.Position
-	(*Ask)(nil),            // 12: intentledger.wire.Ask
-	(*Report)(nil),         // 13: intentledger.wire.Report
-	(*Config)(nil),         // 14: intentledger.wire.Config
-	(*Learner)(nil),        // 15: intentledger.wire.Learner
-	(*PageRequest)(nil),    // 16: intentledger.wire.PageRequest
-	(*Page)(nil),           // 17: intentledger.wire.Page
-	(*EntryRequest)(nil),   // 18: intentledger.wire.EntryRequest
-	(*EntryReply)(nil),     // 19: intentledger.wire.EntryReply
-	(*FoundEntry)(nil),     // 20: intentledger.wire.FoundEntry
-	(*Directory)(nil),      // 21: intentledger.wire.Directory
-	(*Delta)(nil),          // 22: intentledger.wire.Delta
-	(*ClockWord)(nil),      // 23: intentledger.wire.ClockWord
-	(*v1.Member)(nil),      // 24: intentledger.v1.Member
-	(*Command)(nil),        // 25: intentledger.wire.Command
-	(*Reply)(nil),          // 26: intentledger.wire.Reply
-	(*SalvageRequest)(nil), // 27: intentledger.wire.SalvageRequest
-	(*Salvage)(nil),        // 28: intentledger.wire.Salvage
-	(*Relist)(nil),         // 29: intentledger.wire.Relist
-	(*Handoff)(nil),        // 30: intentledger.wire.Handoff
+	(*Packets)(nil),        // 2: intentledger.wire.Packets
+	(*Succession)(nil),     // 3: intentledger.wire.Succession
+	(*Greeting)(nil),       // 4: intentledger.wire.Greeting
+	(*Bid)(nil),            // 5: intentledger.wire.Bid
+	(*Forward)(nil),        // 6: intentledger.wire.Forward
+	(*Answer)(nil),         // 7: intentledger.wire.Answer
+	(*GroupMessage)(nil),   // 8: intentledger.wire.GroupMessage
+	(*Start)(nil),          // 9: intentledger.wire.Start
+	(*RaftMessage)(nil),    // 10: intentledger.wire.RaftMessage
+	(*RaftEntry)(nil),      // 11: intentledger.wire.RaftEntry
+	(*Position)(nil),       // 12: intentledger.wire.Position
+	(*Ask)(nil),            // 13: intentledger.wire.Ask
+	(*Report)(nil),         // 14: intentledger.wire.Report
+	(*Config)(nil),         // 15: intentledger.wire.Config
+	(*Learner)(nil),        // 16: intentledger.wire.Learner
+	(*PageRequest)(nil),    // 17: intentledger.wire.PageRequest
+	(*Page)(nil),           // 18: intentledger.wire.Page
+	(*EntryRequest)(nil),   // 19: intentledger.wire.EntryRequest
+	(*EntryReply)(nil),     // 20: intentledger.wire.EntryReply
+	(*FoundEntry)(nil),     // 21: intentledger.wire.FoundEntry
+	(*Directory)(nil),      // 22: intentledger.wire.Directory
+	(*Delta)(nil),          // 23: intentledger.wire.Delta
+	(*ClockWord)(nil),      // 24: intentledger.wire.ClockWord
+	(*v1.Member)(nil),      // 25: intentledger.v1.Member
+	(*Command)(nil),        // 26: intentledger.wire.Command
+	(*Reply)(nil),          // 27: intentledger.wire.Reply
+	(*SalvageRequest)(nil), // 28: intentledger.wire.SalvageRequest
+	(*Salvage)(nil),        // 29: intentledger.wire.Salvage
+	(*Relist)(nil),         // 30: intentledger.wire.Relist
+	(*Handoff)(nil),        // 31: intentledger.wire.Handoff
 }
 var file_wire_peer_proto_depIdxs = []int32{
-	21, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
-	3,  // 1: intentledger.wire.Envelope.greeting:type_name -> intentledger.wire.Greeting
-	7,  // 2: intentledger.wire.Envelope.messages:type_name -> intentledger.wire.GroupMessage
-	5,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
-	6,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
-	22, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
-	23, // 6: intentledger.wire.Envelope.clock:type_name -> intentledger.wire.ClockWord
-	2,  // 7: intentledger.wire.Envelope.successions:type_name -> intentledger.wire.Succession
+	22, // 0: intentledger.wire.Envelope.directory:type_name -> intentledger.wire.Directory
+	4,  // 1: intentledger.wire.Envelope.greeting:type_name -> intentledger.wire.Greeting
+	8,  // 2: intentledger.wire.Envelope.messages:type_name -> intentledger.wire.GroupMessage
+	6,  // 3: intentledger.wire.Envelope.forwards:type_name -> intentledger.wire.Forward
+	7,  // 4: intentledger.wire.Envelope.answers:type_name -> intentledger.wire.Answer
+	23, // 5: intentledger.wire.Envelope.delta:type_name -> intentledger.wire.Delta
+	24, // 6: intentledger.wire.Envelope.clock:type_name -> intentledger.wire.ClockWord
+	3,  // 7: intentledger.wire.Envelope.successions:type_name -> intentledger.wire.Succession
 	0,  // 8: intentledger.wire.Envelope.link:type_name -> intentledger.wire.Link
-	24, // 9: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
-	4,  // 10: intentledger.wire.Greeting.backs:type_name -> intentledger.wire.Bid
-	25, // 11: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
-	26, // 12: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
-	9,  // 13: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
-	12, // 14: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
-	13, // 15: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
-	16, // 16: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
-	17, // 17: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
-	27, // 18: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
-	28, // 19: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
-	18, // 20: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
-	19, // 21: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
-	29, // 22: intentledger.wire.GroupMessage.found:type_name -> intentledger.wire.Relist
-	8,  // 23: intentledger.wire.GroupMessage.known_starts:type_name -> intentledger.wire.Start
-	10, // 24: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
-	11, // 25: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
-	30, // 26: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
-	11, // 27: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
-	14, // 28: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
-	14, // 29: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
-	15, // 30: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
-	16, // 31: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
-	11, // 32: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
-	13, // 33: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
-	20, // 34: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
-	11, // 35: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
-	10, // 36: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	2,  // 9: intentledger.wire.Envelope.packets:type_name -> intentledger.wire.Packets
+	25, // 10: intentledger.wire.Greeting.self:type_name -> intentledger.v1.Member
+	5,  // 11: intentledger.wire.Greeting.backs:type_name -> intentledger.wire.Bid
+	26, // 12: intentledger.wire.Forward.command:type_name -> intentledger.wire.Command
+	27, // 13: intentledger.wire.Answer.reply:type_name -> intentledger.wire.Reply
+	10, // 14: intentledger.wire.GroupMessage.raft:type_name -> intentledger.wire.RaftMessage
+	13, // 15: intentledger.wire.GroupMessage.ask:type_name -> intentledger.wire.Ask
+	14, // 16: intentledger.wire.GroupMessage.report:type_name -> intentledger.wire.Report
+	17, // 17: intentledger.wire.GroupMessage.page_request:type_name -> intentledger.wire.PageRequest
+	18, // 18: intentledger.wire.GroupMessage.page:type_name -> intentledger.wire.Page
+	28, // 19: intentledger.wire.GroupMessage.salvage_request:type_name -> intentledger.wire.SalvageRequest
+	29, // 20: intentledger.wire.GroupMessage.salvage:type_name -> intentledger.wire.Salvage
+	19, // 21: intentledger.wire.GroupMessage.entry_request:type_name -> intentledger.wire.EntryRequest
+	20, // 22: intentledger.wire.GroupMessage.entry_reply:type_name -> intentledger.wire.EntryReply
+	30, // 23: intentledger.wire.GroupMessage.found:type_name -> intentledger.wire.Relist
+	9,  // 24: intentledger.wire.GroupMessage.known_starts:type_name -> intentledger.wire.Start
+	11, // 25: intentledger.wire.RaftMessage.entries:type_name -> intentledger.wire.RaftEntry
+	12, // 26: intentledger.wire.RaftMessage.applied:type_name -> intentledger.wire.Position
+	31, // 27: intentledger.wire.RaftMessage.handoff:type_name -> intentledger.wire.Handoff
+	12, // 28: intentledger.wire.Report.last:type_name -> intentledger.wire.Position
+	15, // 29: intentledger.wire.Report.config:type_name -> intentledger.wire.Config
+	15, // 30: intentledger.wire.Report.pending:type_name -> intentledger.wire.Config
+	16, // 31: intentledger.wire.Config.learners:type_name -> intentledger.wire.Learner
+	17, // 32: intentledger.wire.Page.request:type_name -> intentledger.wire.PageRequest
+	12, // 33: intentledger.wire.EntryRequest.entries:type_name -> intentledger.wire.Position
+	14, // 34: intentledger.wire.EntryReply.report:type_name -> intentledger.wire.Report
+	21, // 35: intentledger.wire.EntryReply.found:type_name -> intentledger.wire.FoundEntry
+	12, // 36: intentledger.wire.EntryReply.absent:type_name -> intentledger.wire.Position
+	11, // 37: intentledger.wire.FoundEntry.entry:type_name -> intentledger.wire.RaftEntry
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -2309,8 +2422,8 @@ func file_wire_peer_proto_init() {
 	file_wire_command_proto_init()
 	file_wire_directory_proto_init()
 	file_wire_repair_proto_init()
-	file_wire_peer_proto_msgTypes[4].OneofWrappers = []any{}
-	file_wire_peer_proto_msgTypes[6].OneofWrappers = []any{
+	file_wire_peer_proto_msgTypes[5].OneofWrappers = []any{}
+	file_wire_peer_proto_msgTypes[7].OneofWrappers = []any{
 		(*GroupMessage_Raft)(nil),
 		(*GroupMessage_Ask)(nil),
 		(*GroupMessage_Report)(nil),
@@ -2328,7 +2441,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
