@@ -97,7 +97,7 @@ start_load
 sleep "$WARMUP"
 count "for each effect" $((RATE * nodes))
 if ((LOSS > 0)); then
-  sleep $((began + WARMUP + LENGTH + 7 - SECONDS)) || true
+  until ((SECONDS >= began + WARMUP + LENGTH + 7)); do sleep 0.2; done
   freeze_rack
 fi
 for generator in "${generators[@]}"; do wait "$generator" || status=1; done
