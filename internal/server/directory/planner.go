@@ -12,6 +12,9 @@ import (
 const (
 	// maxMoves is how many groups that are on the move a node may be asked to join.
 	maxMoves = 3
+	// A round repairs one group in groupsPerStart, or else leastStarts. Each start costs dials, a snapshot and a change of
+	// members, and a lost rack's hundreds in one second held up more work than its loss did. Large copies still run side by side.
+	groupsPerStart, leastStarts = 200, 6
 	// maxChains bounds a round's hand-overs of leaderships. Each chain costs a pass over all groups.
 	maxChains = 24
 )
@@ -30,6 +33,7 @@ type planner struct {
 	siteRank   []int
 	usable     []uint64 // may be given replicas
 	perRack    []uint64 // one usable node of each rack
+	starts     int      // the moves that this round may still start
 	filling    bool     // a node below the mean is on its way up
 }
 
@@ -65,6 +69,7 @@ func Plan(d *wire.Directory, stalled map[uint32]Stall, absent ...uint64) []*wire
 func newPlanner(d *wire.Directory, absent ...uint64) *planner {
 	size := len(d.Members) + 1
 	p := &planner{d: d, load: make([]int, size), joining: make([]int, size), peers: make([]map[uint64]int, size)}
+	p.starts = max(len(d.Placements)/groupsPerStart, leastStarts)
 	p.rack, p.site, p.siteRank = make([]int, size), make([]int, size), make([]int, size)
 	racks, sites := map[place]int{}, map[string]int{}
 	for _, m := range d.Members {
@@ -99,6 +104,8 @@ func (p *planner) count(group, by int) {
 
 func (p *planner) member(id uint64) *v1.Member { return p.d.Members[id-1] }
 
+func (p *planner) mayJoin(id uint64) bool { return p.starts > 0 && p.joining[id] < maxMoves }
+
 // replacement picks the node to take a member's place in a group, or returns 0. It must
 // be no closer to the rest of the group than the best node would, even one that is too
 // busy for now, and must hold at most maxLoad replicas. The emptiest wins, and then the one
@@ -114,7 +121,7 @@ func (p *planner) replacement(group int, old uint64, maxLoad int) (best uint64, 
 	emptiest := p.leastCloseness(rest)
 	crowd = math.MaxInt
 	for _, id := range p.usable {
-		free := p.load[id] <= maxLoad && p.joining[id] < maxMoves
+		free := p.load[id] <= maxLoad && p.mayJoin(id)
 		better := free && (best == 0 || p.load[id] < p.load[best] || p.load[id] == p.load[best] && friends[id] > friends[best])
 		if !better && crowd == emptiest || id == old || slices.Contains(rest, id) {
 			continue
@@ -183,6 +190,7 @@ func (p *planner) move(group int, old, fresh uint64) {
 	p.count(group, 1)
 	p.busy[group] = true
 	p.joining[fresh]++
+	p.starts--
 }
 
 func (p *planner) repair(stalled map[uint32]Stall) {

@@ -98,6 +98,16 @@ func TestALostRackIsRebuiltWithFewMoves(t *testing.T) {
 	wantInOrder(t, d, 14)
 }
 
+func TestALostRacksMovesStartAFewAtATime(t *testing.T) {
+	d := create(300, 8, 3)
+	for _, m := range d.Members {
+		m.Lost = m.Rack == "r3"
+	}
+	if started := len(Plan(d, nil)); started == 0 || started > leastStarts {
+		t.Errorf("one round starts %d moves", started)
+	}
+}
+
 func TestARackThatReturnsTakesBackOnlyItsShare(t *testing.T) {
 	d := create(300, 8, 3)
 	var moved []int
