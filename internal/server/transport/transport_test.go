@@ -83,6 +83,24 @@ func TestAClosedConnectionToALivePeerIsNotARefusal(t *testing.T) {
 	}
 }
 
+func TestAConnectionThatHasLongBeenUnusedIsNotDialledAgain(t *testing.T) {
+	t.Parallel()
+	a := plain(t)
+	addr, conns := rawPeer(t)
+	a.Send(addr, envelope(1, 0))
+	conn := receive(t, conns)
+	a.mu.Lock()
+	a.peers[route{addr: addr}].sentAt = time.Now().Add(-probeWithin)
+	a.mu.Unlock()
+	must(t, conn.Close())
+	receive(t, a.broken)
+	select {
+	case <-conns:
+		t.Error("it dialled with nothing to send")
+	case <-time.After(4 * maxPause):
+	}
+}
+
 func TestASlowPeerCostsBoundedMemoryAndHoldsUpNoOther(t *testing.T) {
 	t.Parallel()
 	l := defaultLimits
