@@ -24,10 +24,11 @@ type router struct {
 	unknownProvider  []*Call
 	readingDirectory bool
 
-	forwarded    map[uint64]*Call
-	calls, polls forwardList
-	lastID       uint64
-	watchAt      time.Duration // the next turn of a node whose calls are here
+	forwarded     map[uint64]*Call
+	calls, polls  forwardList
+	lastID        uint64
+	watchAt       time.Duration // the next turn of a node whose calls are here
+	lookAtLinksAt time.Duration
 
 	successions
 

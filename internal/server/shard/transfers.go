@@ -51,7 +51,6 @@ func (s *Shard) noteFetched(to *link, m *wire.GroupMessage, size int) {
 
 // tickTransfers tells the leaders whose entries, or their acknowledgements, may be crossing a slow link.
 func (s *Shard) tickTransfers() {
-	s.pulls.Tick()
 	for _, l := range s.allLinks {
 		if l.Status().Transferring {
 			for _, r := range s.replicas {
