@@ -167,9 +167,12 @@ func (l *link) due(now time.Duration) bool {
 	if now < l.reportAt {
 		return false
 	}
-	l.reportAt = now + l.interval
+	l.planReport(now)
 	return chores > 0 || l.calls.worthReporting(now)
 }
+
+// planReport keeps to a beat, so that the reports of a node's partitions share one packet and one answer.
+func (l *link) planReport(now time.Duration) { l.reportAt = now.Truncate(l.interval) + l.interval }
 
 func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 	a := &wire.Announcement{
@@ -272,5 +275,5 @@ func (t *Tracker) Answered(now time.Duration, sent *wire.Command, ack *wire.Anno
 	if l.duties == 0 && l.interval >= calmInterval {
 		l.interval = max(l.interval, time.Duration(len(t.links))*reportGap)
 	}
-	l.reportAt = now + l.interval
+	l.planReport(now)
 }
