@@ -15,30 +15,45 @@ import (
 // cores to spare a round takes microseconds. With none, the attempts that have begun go first, and the other jobs
 // sleep in the order of their arrival. All clients share the turnstile, as they share the cores.
 //
-// A job that has waited for backlogAfter is part of a backlog, which fresh jobs must not wait behind. It steps
-// aside, and only backlogWidth such jobs stand in the line at once. The ledger is told too.
+// A job that has waited for stepAsideAfter steps aside, so that fresh jobs need not wait behind it. Only backlogWidth
+// such jobs stand in the line or await their answers at once. One that has waited for backlogAfter tells the ledger, which
+// answers it when it has time to spare. So a backlog sleeps in the process, and leaves at the ledger's pace.
 const (
-	turnstileWidth, backlogWidth = 8, 64
-	backlogAfter                 = time.Second
+	turnstileWidth, backlogWidth = 8, 256
+	stepAsideAfter, backlogAfter = 250 * time.Millisecond, time.Second
+	// A job whose answer takes longer waits for something else, such as a live attempt, and gives its place up.
+	placeKeptFor = 2 * time.Second
 )
 
 var turnstile, backlog = make(chan struct{}, turnstileWidth), make(chan struct{}, backlogWidth)
 
 func opensWork(op *v1.Op) bool { return op.GetBegin() != nil || op.GetSetTask() != nil }
 
-// passTurnstile returns the request to send. It also returns if ctx ends.
-func passTurnstile(ctx context.Context, op *v1.Op) *v1.Op {
+// passTurnstile returns the request to send, and what to call once that is answered or given up. It also returns if ctx ends.
+func passTurnstile(ctx context.Context, op *v1.Op) (_ *v1.Op, answered func()) {
+	if !opensWork(op) {
+		return op, func() {}
+	}
 	if !op.IsBacklog() && enterFresh(ctx) {
 		leaveTurnstile()
-		return op
+		return op, func() {}
 	}
-	if enter(ctx, backlog, nil) {
-		if enter(ctx, turnstile, nil) {
-			leaveTurnstile()
+	steppedAside := time.Now()
+	if !enter(ctx, backlog, nil) {
+		return op, func() {}
+	}
+	if enter(ctx, turnstile, nil) {
+		leaveTurnstile()
+	}
+	if time.Since(steppedAside) > backlogAfter-stepAsideAfter {
+		op = asBacklog(op)
+	}
+	timer := time.AfterFunc(placeKeptFor, func() { <-backlog })
+	return op, func() {
+		if timer.Stop() {
+			<-backlog
 		}
-		<-backlog
 	}
-	return asBacklog(op)
 }
 
 func enterFresh(ctx context.Context) bool {
@@ -46,7 +61,7 @@ func enterFresh(ctx context.Context) bool {
 	case turnstile <- struct{}{}: // Most need no timer.
 		return true
 	default:
-		return enter(ctx, turnstile, time.After(backlogAfter))
+		return enter(ctx, turnstile, time.After(stepAsideAfter))
 	}
 }
 

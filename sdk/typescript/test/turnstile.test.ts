@@ -21,6 +21,19 @@ test("a backlog goes eight at a time, in the order of its arrival", async () => 
   assert.deepEqual(gone, [...jobs.keys()]);
 });
 
+test("fresh jobs go ahead of those that have waited for a second", async () => {
+  await setImmediate();
+  const gone: string[] = [];
+  const job = async (name: string) => {
+    const turn = turnstile();
+    if (turn) gone.push(`${name} ${await turn}`);
+  };
+  const old = Array.from({ length: 100 }, () => job("old"));
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1_100);
+  await Promise.all([...old, job("fresh")]);
+  assert.deepEqual(gone.slice(0, 3), ["old true", "fresh false", "old true"]);
+});
+
 test("a backlog of steps waits for its turns", async () => {
   const down = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1").unref();
   await once(down, "listening");

@@ -7,6 +7,7 @@ import inspect
 import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from datetime import timedelta
 from typing import Any, ParamSpec, TypeVar, cast
 
 from temporalio import activity
@@ -30,6 +31,7 @@ from ..errors import (
     LedgerError,
     NotPerformed,
     Paused,
+    ProviderDown,
     Stale,
     TaskClosed,
     Undone,
@@ -231,6 +233,8 @@ def _retry_rules() -> Iterator[list[BaseAttempt]]:
         raise ApplicationError(str(e), type=type(e).__name__, non_retryable=True) from e
     except Undone as e:
         raise ApplicationError(str(e), e.finish, type="Undone", non_retryable=True) from e
+    except ProviderDown as e:
+        raise ApplicationError(str(e), type="ProviderDown", next_retry_delay=timedelta(seconds=e.retry_after)) from e
     except NotPerformed as e:
         if isinstance(e.__cause__, ApplicationError):  # The tool said whether and when to retry.
             raise e.__cause__ from None
