@@ -28,12 +28,13 @@ const (
 	// Tasks that have not come back this long after the last was due have given up.
 	forgetAfter = 10 * time.Second
 
-	// However delayed fresh work is, one task comes back for so many writes, and at a part of the full rate.
-	// That part is larger in an overload, which sheds fresh tasks too.
-	writesPerReturn, leastPartOfFull, partInOverload = 64, 16, 4
-	leastFullPerS                                    = 200
-	// The full rate follows an overload over about fullTicks. Later it grows by fasterFull in each tick in which it is the only limit.
-	fullTicks, fasterFull = 200, 1.001
+	// However delayed fresh work is, tasks come back at a part of the full rate. That is larger in an overload, which sheds fresh tasks too.
+	leastPartOfFull, partInOverload = 16, 3
+	leastFullPerS                   = 200
+	// The full rate follows an overload over about fullTicks.
+	fullTicks = 200
+	// The ceiling on their rate starts there. In each tick it is multiplied by one of these, slowly enough for its effect to show.
+	higherCeiling, lowerCeiling = 1.0005, 0.99
 )
 
 // A callBack gives one kind of shed call its times to retry.
@@ -56,9 +57,10 @@ type returns struct {
 
 	tasksBack, growthBack callBack
 
-	fullPerS float64 // new tasks, while the shard was last overloaded
-	fullFor  int     // ticks, up to fullTicks
-	opened   int     // tasks, since the last tick
+	fullPerS    float64 // new tasks, while the shard was last overloaded
+	ceilingPerS float64
+	fullFor     int // ticks, up to fullTicks
+	opened      int // tasks, since the last tick
 }
 
 func awayKey(r *call.Request) uint64 { return r.Hash + 31*(call.Hash(r.Task.Namespace)+31*r.StepHash) }
@@ -99,25 +101,33 @@ func (s *Scheduler) steerReturns(factor float64) {
 	if len(s.away) == 0 || s.tasksBack.list.EmptyFor(s.now) > forgetAfter {
 		s.away, s.manyAway = nil, false
 	}
-	switch {
-	case s.OverloadedWithin(shedAfter):
-		s.fullFor = min(s.fullFor+1, fullTicks)
-		s.fullPerS += (float64(s.opened*ticksPerS) - s.fullPerS) / float64(s.fullFor)
-	case s.away == nil && s.sharers[returning] == 0:
-		s.fullFor, s.fullPerS = 0, s.tasksBack.passed
-	case s.returnsPerS >= s.fullPerS && factor > 1:
-		s.fullPerS = max(s.fullPerS, leastFullPerS) * fasterFull
-	}
-	s.opened = 0
+	s.steerCeiling(factor)
 
 	least, most := float64(leastRetriesPerS), float64(mostRetriesPerS)
 	if s.now < s.freshUntil {
-		most = max(s.fullPerS, leastFullPerS)
-		least = most / leastPartOfFull
+		least, most = s.fullPerS/leastPartOfFull, s.ceilingPerS
 		if s.OverloadedWithin(shedAfter) {
-			least = most / partInOverload
+			least = s.fullPerS / partInOverload
 		}
-		least = max(least, float64(s.WritesPerS())/writesPerReturn)
 	}
 	s.returnsPerS = max(min(s.returnsPerS*factor, most), least)
+}
+
+func (s *Scheduler) steerCeiling(factor float64) {
+	opened := float64(s.opened * ticksPerS)
+	s.opened = 0
+	switch {
+	case s.OverloadedWithin(shedAfter):
+		s.fullFor = min(s.fullFor+1, fullTicks)
+		s.fullPerS = max(s.fullPerS+(opened-s.fullPerS)/float64(s.fullFor), leastFullPerS)
+		s.ceilingPerS = s.fullPerS
+	case s.away == nil && s.sharers[returning] == 0: // A backlog may yet come from a caller, with no overload here.
+		s.fullFor, s.fullPerS = 0, max(s.tasksBack.passed, leastFullPerS)
+		s.ceilingPerS = s.fullPerS
+	case s.returnsPerS < s.ceilingPerS/2: // Those that it let in earlier are the cause.
+	case factor == slowerRetries:
+		s.ceilingPerS = max(s.ceilingPerS*lowerCeiling, s.fullPerS/leastPartOfFull)
+	case s.returnsPerS >= s.ceilingPerS:
+		s.ceilingPerS *= higherCeiling
+	}
 }
