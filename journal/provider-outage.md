@@ -1,14 +1,14 @@
 # A provider's long outage
 
-**The backlog does not drain at either large size, so there is no clean audit.** That is [TC1](bugs/TC1-a-large-backlog-does-not-drain.md).
+One provider's outage used to stop all new tasks, and its backlog never drained ([TC1](bugs/TC1-a-large-backlog-does-not-drain.md)). Now only that provider's new claims wait.
 
-## The question
+## The problem
 
 On 0.8.0, a model tester failed every request to a provider with 40% of the calls, for 210 s. Three nodes had one core, TLS and `--memory 800MiB` each, and `wayfarer` had 300 workers on three more cores.
 New tasks stopped at 82,000 claims in doubt at 2,000 effects a second, and at 90,000 at 4,000. Those runs ended 80 s after the provider's return, with 55 and 81 strays and 283,623 and 55,462 unfinished steps.
 A run with 300 MiB stopped at 18,700, recovered in 20 s, and was clean. Do the large runs end clean too, if they are given time?
 
-## The runs
+### The runs before the change
 
 Both ran at 96ecd543, side by side on six cores each, on a busy host. The tester's script was unchanged, and is not in this repository. It gives each node a network namespace and an ext4 disk in memory.
 
@@ -29,7 +29,7 @@ The provider fails from second 16 to 226, and new trips stop at 346. It takes 2 
 
 The first ran to its limit of 796 s. Its audit of 460,579 tasks had not ended 30 s later, when the script gave up. The second was ended by hand at about 630 s, since its cores were needed.
 
-## What was seen
+### What was seen
 
 These are from the first run, near second 590.
 
@@ -43,9 +43,39 @@ These are from the first run, near second 590.
 
 A refused caller waits for what the node asks, plus at most 2 s (`overloadPause`), and a node that is short of memory asks for 1 s. So the retries grow with the backlog, and never thin out.
 
-## Wrong guesses, and what is not known
+### Wrong guesses then
 
 - The first report took the dirty audits for runs that had ended too soon. Time does not cure them.
 - The limit of 1 on checks is not the whole cause. In the second run it was over 1,200, and that stalled too.
 - It is not known how much is the generator's doing. Checks on workers of their own would tell.
 - 0.8.0 was not run for as long. It had 73,800 claims waiting 70 s after the return, and the scheduler, the budgets, the chores and the Go client's retries have not changed since.
+
+## The design
+
+What filled the nodes was not the claims but their attempts: 5 KiB each, a renewal every 1.7 s, and a parked request every 10 s. A million attempts would need 600,000 renewals a second.
+So no way of storing them would do. They must not begin to wait, or must end.
+
+| Option | Verdict |
+| --- | --- |
+| Shelve tasks whose attempts only wait | Not built. It saves memory, but not the renewals, nor the workers' threads. |
+| Refuse with `resource_exhausted`, which every SDK waits out | Not built. It needs no change to the SDKs, but each attempt stays live. |
+| Refuse a waiting step's next Begin | Not built. The retry may choose another provider. |
+| A fixed limit on claims in doubt | Not enough. A rack's loss leaves thousands at healthy providers, and a lookup provider's stay for its whole bound after it is back. |
+| Refuse at once, as a circuit breaker does | Not enough. An idempotent provider's outage of 20 s fails no step today, and should not. |
+| Grant against credit; hold short waits, and give long ones back with a time from a waitlist | Chosen |
+| Keep room at the door for `PollChores` and `Settle` | Not needed. They have the highest priority already, and were refused only because the node was buried. |
+
+**Credit.** One number does the limit, the probing and the ramp. A grant costs 1. A prompt commit earns 2, a slow one 0.5, and a decline or a settled doubt 1.
+So a provider whose calls fail while its checks work keeps a window of about 128 a partition, and one that is back doubles its calls until it slows.
+A slow commit first earned nothing. All calls in flight are slow together, so the window fell to 0, and a model provider was only 30% used. With 0.5 it is over 85%.
+
+**The waitlist.** Each refused caller is told to come 1 ms after the last, for each shard. That is one number too. The callers ask at a steady rate, and the backlog drains at that same rate.
+There is the trade: a step that has been given back cannot be called sooner. At 1,500 a second, with waits of up to 5 s held, 26,000 attempts were live. It is now 1,000 and 2 s.
+A wait is also at most half of the outage so far, since callers that ignore it would lengthen the list for ever. Past that point they return at about twice the provider's usual rate.
+
+**In the rules.** The refusal is the last test of a claim, and not the scheduler's. A resent claim that was granted, or a retry that is handed its effect, must not be told that nothing was sent.
+A replacement whose base has gone is spared. Credit was first spent when a grant was committed, and all claims of that round then passed as one probe: 43 new doubts a second, where 12 were meant.
+
+**Found on the way.** The simulator's second ledger was never told that a request's wait was over. The ferry is its first client to raise its seq and outwait a refusal, and showed that.
+
+The generator had to change too: it retries a refused step after the time given, as an orchestrator should. 0.8.0's takes the refusal for a surprise, and retries after 5 s.

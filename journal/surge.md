@@ -1,0 +1,38 @@
+# Fresh work after a surge
+
+## The problem
+
+A model tester offered three nodes of one core three times their capacity for 15 s. On 0.8.0, new work's p99 was 33 s, and over 100 ms until 40 s after the surge.
+Its guess was that shed tasks' later steps outrank new tasks. There were three causes, and each showed only once the one before had gone.
+
+The runs below are single ones of that tester's `overload.py`, on a host that eight people's builds shared. Its calm p99 was 25 to 55 ms, and its capacity about 11,000 effects a second.
+
+| Cause | Change | Steps a second, 20 to 60 s after the surge (fresh: 2,000) | Fresh p99 then |
+| --- | --- | --: | --: |
+| Shed tasks shared the retries' pace, whose floor of 1,500 a second for each shard is more than its whole capacity for tasks of five steps. | A pace of their own | 9,000 | 3 to 60 s, until 45 s after |
+| The workers were saturated first. The backlog stood in the SDK's turnstile, first come, first served, and reached the ledger as fresh work. | A job that has waited steps aside, and its Begin says `backlog` | 3,500 | 70 to 190 ms |
+| The whole backlog then poured through to be shed, at 29,000 refusals a second, for 10 s. | At most 256 of a process's backlog await an answer | | |
+
+## The pace
+
+A task brings its later steps along over seconds, so a pace that grows by 3% every 10 ms has let in far too many before any delay shows. It now has a ceiling, which starts at the rate
+at which tasks began while the shard was full, and moves by 5% a second. In the scheduler's model, with tasks of 40 writes in 3 s:
+
+| Pace of shed tasks | Four fresh writes, from 5 s after the surge |
+| --- | --: |
+| The retries' | 4.5 s |
+| Their own, with a floor of one task for 64 writes | 9.6 s |
+| With a floor of a sixteenth of the full rate | 27 ms, with the shard 95% used |
+
+The floor by writes was meant to end a backlog on a disk that always looks delayed. For long tasks it was 62% of the capacity, so the shard never caught up.
+In an overload the floor is a third. With a quarter or less, one task of a closed loop was shed 15 times where the mean was 9.
+
+Shed tasks used to come back within 5 s, however many they were. They now get times from a [waitlist](provider-outage.md#the-design), over up to 30 s.
+The ledger knew a shed task by its name, so one shed step of a shared task would have sent all its fresh steps to the back. It now goes by the step too.
+
+The Python and TypeScript SDKs let fresh jobs go first, but do not bound the answers that their backlog awaits. One such process cannot flood a node.
+
+## The generator
+
+It collects its garbage itself, and had made no room for a burst's. A collection amid 100,000 sleeping attempts took 14 s, and counted as the ledger's wait. It now counts bursts in.
+It also touched its memory before connecting, which takes 0.7 s a GiB on a new virtual machine, and so missed its start three times. That now goes on beside the warm-up.
