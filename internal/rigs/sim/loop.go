@@ -48,6 +48,9 @@ func (l *simLoop) Spent() time.Duration {
 	return l.spent
 }
 
+// Busy implements loop.Env. It rises from idle to full every second, so every run has all kinds of rounds.
+func (l *simLoop) Busy() float64 { return float64(l.uptime%time.Second) / float64(time.Second) }
+
 func (l *simLoop) startTicking() {
 	w := l.p.w
 	var tick func()

@@ -24,3 +24,21 @@ func TestABusyShardLeavesItsClientsBeforeItsPeers(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadRisesAtOnceAndFallsSlowly(t *testing.T) {
+	clients, err := socket.NewSet(socket.Pace{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer clients.Close()
+	s := sockets{clients: clients, hasSecondCore: true}
+	for i, window := range []struct{ share, load float64 }{{0.25, 0.25}, {1, 1}, {0, 0.75}} {
+		if s.noteLoad(window.share); s.load != window.load {
+			t.Errorf("after window %d the load is %v, not %v", i, s.load, window.load)
+		}
+	}
+	alone := sockets{clients: clients}
+	if alone.noteLoad(0.8); alone.load != 1 {
+		t.Errorf("a shard that has 80%% of its only core has a load of %v", alone.load)
+	}
+}

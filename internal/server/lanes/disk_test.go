@@ -21,6 +21,8 @@ type testLoop struct {
 func (l *testLoop) Post(func())          { l.woken = true }
 func (l *testLoop) Spent() time.Duration { return 0 }
 
+func (l *testLoop) Busy() float64 { return 0 }
+
 func (l *testLoop) Run(_ loop.Lane, work func() error, done func()) {
 	l.jobs = append(l.jobs, func() {
 		if err := work(); err != nil {

@@ -25,3 +25,25 @@ func TestRetriesStopOnceWhileTheirStormArrivesAndFreshWorkIsDelayed(t *testing.T
 		t.Errorf("%d retries went at first, and %d in the end", atFirst, retried)
 	}
 }
+
+func TestRetriesAreCappedOnlyBesideFreshTasks(t *testing.T) {
+	retriedIn2s := func(fresh bool) (retried int) {
+		m := newModel()
+		if fresh {
+			m.every(5*ms, time.Minute, func(i int) { m.trip("", fmt.Sprint("steady", i), 1, nil) })
+		}
+		m.run(time.Second)
+		m.every(100*us, time.Minute, func(i int) {
+			task := fmt.Sprint("orphan", i)
+			m.send(request{task: task, partition: i % 4, class: call.Retry, done: func() {
+				retried++
+				m.send(request{task: task, partition: i % 4, class: call.Ongoing})
+			}})
+		})
+		m.run(2 * time.Second)
+		return retried
+	}
+	if beside, alone := retriedIn2s(true), retriedIn2s(false); beside > 2*cappedRetriesPerS || beside < 2*leastRetriesPerS || alone < 4*cappedRetriesPerS {
+		t.Errorf("%d retries went beside fresh tasks, and %d alone", beside, alone)
+	}
+}

@@ -50,6 +50,7 @@ func (s *Set) Read(int) int        { return 0 }
 func (s *Set) Owes() bool          { return false }
 func (s *Set) Flush(int)           {}
 func (s *Set) Attend(*Sleeper)     {}
+func (s *Set) LetGather(bool)      {}
 func (s *Set) Leave()              {}
 func (s *Set) Check()              {}
 func (s *Set) CheckOften(bool)     {}

@@ -43,6 +43,8 @@ func (e *inline) Run(_ loop.Lane, work func() error, done func()) {
 func (e *inline) Post(f func())        { f() }
 func (e *inline) Spent() time.Duration { return 0 }
 
+func (e *inline) Busy() float64 { return 0 }
+
 func TestDamageThatARoundMeetsEndsAnIdleNodesRun(t *testing.T) {
 	must := func(err error) {
 		t.Helper()
