@@ -164,7 +164,7 @@ func (r *route) doubt(n *node) {
 	}
 	for _, replica := range r.replicas { // The nodes that the client is connected to may all be cut off.
 		if replica.link.Load() == nil {
-			replica.want(n.cluster.dialPays() / 2)
+			replica.want(max(n.cluster.dialPays()/2, 1))
 		}
 	}
 	if l := r.pick(n); l != nil {

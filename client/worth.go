@@ -23,12 +23,24 @@ func (c *cluster) forwardCost() int32 {
 	return int32(min(max(len(t.members)/copyset, 1), dialPaysInCrowd/dialPays))
 }
 
+// dialPays is the demand at which a leader is dialled.
 func (c *cluster) dialPays() int32 {
+	if c.usesAll.Load() {
+		return 1
+	}
+	return c.onePays()
+}
+
+func (c *cluster) onePays() int32 {
 	if c.crowded.Load() {
 		return dialPaysInCrowd / c.forwardCost()
 	}
 	return dialPays
 }
+
+// allPay is the number of requests that pays for a connection to every node. A hash spreads tasks over the leaders, so
+// the sum foretells each one's share far better than its own count does, which is that of a task or two.
+func (c *cluster) allPay() int32 { return c.onePays() * int32(len(c.table.Load().members)) }
 
 // worthOfDialling is what one request counts for that goes to its leader through another node.
 func (c *cluster) worthOfDialling(leader, through *node) int32 {
@@ -47,8 +59,13 @@ func (n *node) want(requests int32) {
 
 // count notes a request that takes this link.
 func (l *link) count() {
-	if c := l.node.cluster; l.requests.Load() < dialPaysInCrowd && l.requests.Add(1) == dialPaysInCrowd {
+	c := l.node.cluster
+	if l.requests.Load() < dialPaysInCrowd && l.requests.Add(1) == dialPaysInCrowd {
 		c.busy.Store(true)
+		nudge(c.replan)
+	}
+	if pay := c.allPay(); c.requests.Load() < pay && c.requests.Add(1) >= pay {
+		c.usesAll.Store(true)
 		nudge(c.replan)
 	}
 }
@@ -70,13 +87,17 @@ func (c *cluster) closeUnpaid() {
 	for _, l := range kept {
 		all += l.requests.Load()
 	}
+	if c.usesAll.Load() && c.requests.Load() < c.allPay()*keepPaysInCrowd/dialPaysInCrowd {
+		c.usesAll.Store(false)
+	}
+	c.requests.Store(0)
 	if all < keepPaysInCrowd {
 		c.busy.Store(false)
 	}
 	for i, l := range slices.Backward(kept) {
 		used, requests := l.used.Swap(false), l.requests.Swap(0)
 		unpaid := !used || c.crowded.Load() && l.swept && requests < keepPaysInCrowd/c.forwardCost()
-		if unpaid && l.owed.Load() == 0 && i > 0 && !l.node.pinned && !c.wantsStandby(without(kept, l)) {
+		if unpaid && !c.usesAll.Load() && l.owed.Load() == 0 && i > 0 && !l.node.pinned && !c.wantsStandby(without(kept, l)) {
 			kept = without(kept, l)
 			l.fail(errUnused)
 		}

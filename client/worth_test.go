@@ -46,3 +46,27 @@ func TestInALargeCrowdedClusterABusyWorkerDialsALeaderForAFewRequests(t *testing
 	}
 	eventually(t, "it has a home, a standby and both leaders", func() bool { return client.Links(c) == 4 })
 }
+
+func TestAWorkerThatAsksEnoughOfAllLeadersDialsEachAtOnceAndKeepsIt(t *testing.T) {
+	t.Parallel()
+	nodes := thirty(t)
+	nodes[0].routes.Load().Crowded = true
+	c := connectTo(t, client.Options{Addrs: addrsOf(nodes), Silence: time.Minute})
+	home := servedAt(t, c, "first")
+	askHome := func(requests int) {
+		for range requests {
+			servedAt(t, c, taskIn(nodes, home))
+		}
+	}
+	askHome(300)
+	servedAt(t, c, taskIn(nodes, (home+3)%len(nodes))) // In the same rack, so it is no standby.
+	eventually(t, "it has a home, a standby and the leader", func() bool { return client.Links(c) == 3 })
+	for range 3 {
+		askHome(100)
+		client.Sweep(c)
+	}
+	time.Sleep(50 * time.Millisecond) // A link that is closed leaves the count a moment later.
+	equal(t, "links of a worker that stays busy", client.Links(c), 3)
+	client.Sweep(c)
+	eventually(t, "it has become light again", func() bool { return client.Links(c) == 1 })
+}
