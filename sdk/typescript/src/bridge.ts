@@ -3,18 +3,22 @@ import { create, isMessage, type MessageInitShape, type MessageShape } from "@bu
 import type { Codec } from "./codec.js";
 import { isCode, LedgerError, messageOf } from "./errors.js";
 import { type ImportRequest, Review } from "./gen/intentledger/v1/review_pb.js";
-import { ErrorSchema, type Result } from "./gen/intentledger/v1/stream_pb.js";
+import { ErrorSchema, type Result, ResultSchema } from "./gen/intentledger/v1/stream_pb.js";
 import { joinNetworkThread } from "./network.js";
 import type { Probe } from "./probe.js";
 import { errorOf } from "./refusal.js";
 import { onAbort, type Signal, Stop } from "./signals.js";
 import { Table } from "./table.js";
-import { batching, type LeaseOrder, type Notice, type OpInit, type Question, type Reply, type Request, type Settings } from "./thread/messages.js";
+import { batching, type LeaseOrder, type Notice, type Question, type Reply, type Request, type Settings } from "./thread/messages.js";
+import { encodeOp, type OpInit } from "./thread/op.js";
+import { Wire } from "./wire.js";
 
 export type Method = OpInit["case"];
 export type RequestOf<M extends Method> = Extract<OpInit, { case: M }>["value"];
 export type ResponseOf<M extends Method> = Extract<Result["response"], { case: M }>["value"];
 type Reviews = typeof Review.method;
+
+const results = new Wire(ResultSchema);
 
 export interface SendOptions {
   signal?: Signal;
@@ -71,11 +75,12 @@ export class Bridge {
    * without one, and a write may then land at any later time.
    */
   async send<M extends Method>(method: M, value: RequestOf<M>, options: SendOptions = {}): Promise<ResponseOf<M> | LedgerError> {
-    const request = { case: method, value } as OpInit;
-    const { result } = await this.#ask({ kind: "send", id: ++this.#lastId, request, lease: options.lease, elsewhere: options.elsewhere }, options);
-    if (result?.response.case !== "error") return result?.response.value as never;
+    const op = encodeOp({ case: method, value } as OpInit);
+    const { result } = await this.#ask({ kind: "send", id: ++this.#lastId, op, lease: options.lease, elsewhere: options.elsewhere }, options);
+    const response = result && results.decode(result).response;
+    if (response?.case !== "error") return response?.value as never;
     const named = value as { task?: string; attempt?: object };
-    return errorOf(this.codec, result.response.value, named.attempt ?? named);
+    return errorOf(this.codec, response.value, named.attempt ?? named);
   }
 
   /** Is `send` for the Review service. */

@@ -134,7 +134,7 @@ export class Life {
       if (turn) await abortable(turn, this.signal);
       const sentAt = new Moment();
       this.#fresh = { since: sentAt, ms: freshPartOf(leaseMs) };
-      const lease = { id: this.#lease, until: this.#deadline };
+      const lease = { id: this.#lease, ms: leaseMs, until: this.#deadline };
       const sent = { attemptId: this.#attemptId, waitMs: wait.next(), ...request };
       let answer, late;
       try {

@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Op } from "../dist/gen/intentledger/v1/stream_pb.js";
 import type * as Links from "../dist/thread/link.js";
 
 const { Link, TICK_MS } = (await import(new URL("../../dist/thread/link.js", import.meta.url).href)) as typeof Links;
@@ -10,7 +9,7 @@ const settings = { seeds: [], key: "", tls: false, ca: undefined, revoked: [], s
 
 function asking() {
   const link = new Link("node:1", settings, () => 0n, () => undefined, () => undefined);
-  const answer = link.exchange({ request: { case: "getTask", value: { task: "trip" } } } as Op, 10, new AbortController().signal);
+  const answer = link.exchange({ method: "getTask", task: "trip", waitMs: 0, bytes: new Uint8Array() }, new AbortController().signal);
   const tickFor = (ms: number, isLast: boolean) => {
     for (let i = 0; i < ms / TICK_MS; i++) link.look(Infinity, TICK_MS, isLast);
   };

@@ -1,7 +1,5 @@
 import type { MessagePort } from "node:worker_threads";
-import { create } from "@bufbuild/protobuf";
 import { LedgerError } from "../errors.js";
-import { OpSchema, type Result } from "../gen/intentledger/v1/stream_pb.js";
 import { Moment, type Signal, Stop, within } from "../signals.js";
 import { Table } from "../table.js";
 import { Cluster } from "./cluster.js";
@@ -11,9 +9,6 @@ import { Renewer } from "./renewer.js";
 import { callReview, importEffect } from "./review.js";
 
 type Outcome = Omit<Reply, "kind" | "id">;
-
-/** One array is copied once for a whole batch of replies. */
-const NO_BYTES = new Uint8Array();
 
 /** The network thread's side of one Ledger. It shares no connection, route or TLS session with another. */
 export class Client {
@@ -70,16 +65,13 @@ export class Client {
     return failure ? { failure: { code: failure.code, message: failure.message } } : { connected: true };
   }
 
-  async #send({ request, lease, elsewhere }: Extract<Request, { kind: "send" }>, signal: Signal): Promise<Outcome> {
+  async #send({ op, lease, elsewhere }: Extract<Request, { kind: "send" }>, signal: Signal): Promise<Outcome> {
     const sentAt = new Moment();
-    const op = create(OpSchema, { request });
     const result = await persist(this.#cluster, this.settings, op, signal, elsewhere);
     if (result instanceof LedgerError) return { failure: { code: result.code, message: result.message } };
-    if (lease && !this.#closed && op.request.case === "begin" && result?.response.case === "begin" && result.response.value.attempt) {
-      this.#renewer.add(lease, result.response.value.attempt, op.request.value.leaseMs, sentAt);
-    }
-    if (result) dropEchoes(result);
-    return { result };
+    const response = result?.head.response;
+    if (lease && !this.#closed && response?.case === "begin" && response.value.attempt) this.#renewer.add(lease, response.value.attempt, sentAt);
+    return { result: result?.bytes };
   }
 
   async #confirm({ lease, leastMs }: Extract<Request, { kind: "confirm" }>, signal: Signal): Promise<Outcome> {
@@ -87,11 +79,4 @@ export class Client {
     if (freshMs !== undefined || signal.aborted) return { freshMs };
     return { failure: { code: "unavailable", message: `no node confirmed the lease in ${this.settings.retryMs} ms` } };
   }
-}
-
-/** A grant and a commit repeat payloads that the caller sent, which would be copied to its thread for nothing. */
-function dropEchoes({ response }: Result): void {
-  const echoes = response.case === "commit" || (response.case === "claim" && response.value.granted);
-  const claim = echoes ? response.value.claim : response.case === "begin" && response.value.claim?.claim;
-  if (claim) claim.request = claim.receipt = NO_BYTES;
 }

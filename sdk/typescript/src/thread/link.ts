@@ -1,12 +1,14 @@
 import type { Socket } from "node:net";
-import { create, type DescMethod, fromBinary, isMessage, type Message, toBinary } from "@bufbuild/protobuf";
+import { create, type DescMethod, isMessage, type Message } from "@bufbuild/protobuf";
 import type { LedgerError } from "../errors.js";
 import { Ledger } from "../gen/intentledger/v1/ledger_pb.js";
-import { ErrorSchema, ExchangeRequestSchema, ExchangeResponseSchema, type GetRoutesResponse, type Op, OpSchema, type Result, ResultSchema, Stream } from "../gen/intentledger/v1/stream_pb.js";
+import { ErrorSchema, type GetRoutesResponse, type Result, ResultSchema, Stream } from "../gen/intentledger/v1/stream_pb.js";
 import { now, onAbort, type Signal, Stop, within } from "../signals.js";
 import { Table } from "../table.js";
+import { frameOf, HEADER_BYTES, LAST_MESSAGE, messageFrom, type NumberedOp } from "./frame.js";
 import { classify, failureOf, type Http, locate } from "./http.js";
 import { CODES, type Settings } from "./messages.js";
+import { encodeOp, type EncodedOp, type EncodedResult, encodeResult, requestOf } from "./op.js";
 
 export const [TICK_MS, HEARTBEAT_MS] = [20, 100];
 /** A node that another has reported as silent gets only this fraction of the usual limit. */
@@ -16,8 +18,6 @@ const UPGRADE_AGAIN_MS = 60_000;
 // A message is cut before it passes either limit, so only a lone operation is larger.
 const FRAME_BYTES = 256 << 10;
 const FRAME_OPS = 1_000;
-/** A message begins with flags and its length. */
-const [HEADER_BYTES, LAST_MESSAGE] = [5, 2];
 // Operations of over LARGE_BYTES take turns for LARGE_WINDOW bytes, so that renewals never queue behind much, and a
 // node is not sent what it could only refuse. One with no answer for LARGE_HELD_MS is probably parked, and gives way.
 const LARGE_BYTES = 32 << 10;
@@ -28,9 +28,8 @@ const ASIDE_MS = 3_000;
 
 /** An operation that has a caller, who is the one bound on how many there are. */
 interface Call {
-  op: Op;
-  size: number;
-  settle(outcome: Result | LedgerError): void;
+  bytes: Uint8Array;
+  settle(outcome: EncodedResult | LedgerError): void;
   abandon(why: LedgerError): void;
 }
 
@@ -40,16 +39,16 @@ interface Call {
  */
 export class Link {
   readonly #life = new AbortController();
-  readonly #owed = new Table<bigint, Call>();
+  readonly #owed = new Table<number, Call>();
   /** The ids in #owed that have not been written yet. Renewals go first. */
-  readonly #unsent = { renewals: new Set<bigint>(), others: new Set<bigint>(), large: new Set<bigint>() };
-  readonly #largeOut = new Map<bigint, { size: number; until: number }>();
-  #abandoned: bigint[] = [];
+  readonly #unsent = { renewals: new Set<number>(), others: new Set<number>(), large: new Set<number>() };
+  readonly #largeOut = new Map<number, { size: number; until: number }>();
+  #abandoned: number[] = [];
   #woken = false;
   /** What has come of the next message, and how many bytes it lacks. */
   #chunks: Buffer[] = [];
   #missing = 0;
-  #lastId = 0n;
+  #lastId = 0;
   #http: Http | undefined;
   #socket: Socket | undefined;
   used = false;
@@ -136,13 +135,14 @@ export class Link {
   }
 
   /** Behind a proxy that passes no upgrades, each operation is such a call. */
-  async #exchangeAlone({ request }: Op, signal: Signal): Promise<Result | undefined> {
+  async #exchangeAlone(op: EncodedOp, signal: Signal): Promise<EncodedResult | undefined> {
+    const request = requestOf(op);
     const value = request.case && (await this.call(Ledger.method[request.case], request.value, signal));
-    return signal.aborted ? undefined : create(ResultSchema, { response: { case: isMessage(value, ErrorSchema) ? "error" : request.case, value } as Result["response"] });
+    return signal.aborted ? undefined : encodeResult(create(ResultSchema, { response: { case: isMessage(value, ErrorSchema) ? "error" : request.case, value } as Result["response"] }));
   }
 
   /** Sends an operation once. It returns why the link failed or was set aside, if so, and undefined if the signal aborts. */
-  exchange(op: Op, size: number, signal: Signal): Promise<Result | LedgerError | undefined> {
+  exchange(op: EncodedOp, signal: Signal): Promise<EncodedResult | LedgerError | undefined> {
     if (this.failed.aborted) return Promise.resolve(this.failed.reason as LedgerError);
     if (this.#aside) return Promise.resolve(this.#silence());
     if (signal.aborted) return Promise.resolve(undefined);
@@ -150,10 +150,10 @@ export class Link {
     if (this.#http && !this.#socket) return this.#exchangeAlone(op, signal);
     const [id, at] = [++this.#lastId, now()];
     if (this.#silentFrom > at || this.#owed.size + this.silentMs === 0) this.#silentFrom = at; // It ends any quiet time.
-    const bySize = size > LARGE_BYTES ? this.#unsent.large : this.#unsent.others;
-    const queue = op.request.case === "renew" ? this.#unsent.renewals : bySize;
+    const bySize = op.bytes.length > LARGE_BYTES ? this.#unsent.large : this.#unsent.others;
+    const queue = op.method === "renew" ? this.#unsent.renewals : bySize;
     return new Promise((resolve) => {
-      const settle = (outcome?: Result | LedgerError) => {
+      const settle = (outcome?: EncodedResult | LedgerError) => {
         this.#owed.delete(id);
         if (this.#largeOut.delete(id)) this.#wake();
         unwatch();
@@ -165,7 +165,7 @@ export class Link {
         settle(why);
       };
       const unwatch = onAbort(signal, () => abandon());
-      this.#owed.set(id, { op: { ...op, id }, size, settle, abandon });
+      this.#owed.set(id, { bytes: op.bytes, settle, abandon });
       queue.add(id);
       this.#wake();
     });
@@ -198,7 +198,7 @@ export class Link {
   reportSilent(): boolean {
     if (this.#reported) return false;
     this.#reported = true;
-    void this.exchange(create(OpSchema, { request: { case: "renew", value: {} } }), 0, new Stop());
+    void this.exchange(encodeOp({ case: "renew", value: {} }), new Stop());
     return true;
   }
 
@@ -239,11 +239,10 @@ export class Link {
       const message = rest.subarray(HEADER_BYTES, size);
       this.endedByNode = (rest.readUInt8() & LAST_MESSAGE) !== 0;
       if (this.endedByNode) return void this.fail(failureOf(message));
-      // A copy, or each payload would take the whole of a shared buffer along to the caller's thread.
-      const { results, silent, quietMs } = fromBinary(ExchangeResponseSchema, new Uint8Array(message));
+      const { results, silent, quietMs } = messageFrom(message);
       this.#silentFrom = now() + quietMs;
       for (const addr of silent) this.onSilent(addr);
-      for (const result of results) this.#owed.get(result.id)?.settle(result);
+      for (const result of results) this.#owed.get(Number(result.head.id))?.settle(result);
     }
     [this.#chunks, this.#missing] = [rest.length > 0 ? [rest] : [], sizeOfNext() - rest.length];
   }
@@ -255,17 +254,15 @@ export class Link {
     setImmediate(() => {
       this.#woken = false;
       while (this.#socket?.writable && !this.#socket.writableNeedDrain) {
-        const frame = create(ExchangeRequestSchema, { ops: this.#takeOps(), abandon: this.#abandoned.splice(0, FRAME_OPS), allowsQuiet: true, generation: this.generation() });
-        if (frame.ops.length + frame.abandon.length === 0) return;
-        const [header, message] = [Buffer.alloc(HEADER_BYTES), toBinary(ExchangeRequestSchema, frame)];
-        header.writeUInt32BE(message.length, 1);
-        this.#socket.write(Buffer.concat([header, message]));
+        const [ops, abandon] = [this.#takeOps(), this.#abandoned.splice(0, FRAME_OPS)];
+        if (ops.length + abandon.length === 0) return;
+        this.#socket.write(frameOf(ops, abandon, this.generation()));
       }
     });
   }
 
-  #takeOps(): Op[] {
-    const ops: Op[] = [];
+  #takeOps(): NumberedOp[] {
+    const ops: NumberedOp[] = [];
     let bytes = 0;
     for (const queue of [this.#unsent.renewals, this.#unsent.others, this.#unsent.large]) {
       for (const id of queue) {
@@ -273,11 +270,11 @@ export class Link {
         if (isLarge && this.#largeBytesOut() >= LARGE_WINDOW) return ops;
         const call = this.#owed.get(id);
         if (!call) throw new Error("intentledger: a queued operation has no caller");
-        bytes += call.size;
+        bytes += call.bytes.length;
         if (ops.length === FRAME_OPS || (ops.length > 0 && bytes > FRAME_BYTES)) return ops;
-        ops.push(call.op);
+        ops.push({ id, bytes: call.bytes });
         queue.delete(id);
-        if (isLarge) this.#largeOut.set(id, { size: call.size, until: now() + LARGE_HELD_MS });
+        if (isLarge) this.#largeOut.set(id, { size: call.bytes.length, until: now() + LARGE_HELD_MS });
       }
     }
     return ops;

@@ -1,9 +1,9 @@
 // What passes between the caller's thread and the network thread. Times are on the clock of now().
 import type { MessagePort } from "node:worker_threads";
-import type { Message, MessageInitShape } from "@bufbuild/protobuf";
+import type { Message } from "@bufbuild/protobuf";
 import type { ErrorCode } from "../errors.js";
 import type { ImportRequest, Review } from "../gen/intentledger/v1/review_pb.js";
-import type { OpSchema, Result } from "../gen/intentledger/v1/stream_pb.js";
+import type { EncodedOp } from "./op.js";
 
 /** The gRPC status codes. */
 export const CODES = { canceled: 1, invalid_argument: 3, deadline_exceeded: 4, not_found: 5, permission_denied: 7, resource_exhausted: 8, failed_precondition: 9, unimplemented: 12, internal: 13, unavailable: 14, unauthenticated: 16 };
@@ -26,6 +26,7 @@ export interface Start {
 /** Asks that the attempt which a Begin starts be renewed, from the moment that it is granted. */
 export interface LeaseOrder {
   id: number;
+  ms: number;
   /** When to stop renewing, whatever the caller's thread is doing. */
   until: number;
 }
@@ -36,12 +37,9 @@ export interface ReviewCall {
   request: Message;
 }
 
-/** Only the fields that are set, since each is copied between the threads. */
-export type OpInit = Extract<NonNullable<MessageInitShape<typeof OpSchema>["request"]>, { case: string }>;
-
 /** Each that has an `id`, other than `abandon`, gets exactly one Reply, even if it is abandoned. */
 export type Request =
-  | { kind: "send"; id: number; request: OpInit; lease?: LeaseOrder; elsewhere?: boolean }
+  | { kind: "send"; id: number; op: EncodedOp; lease?: LeaseOrder; elsewhere?: boolean }
   | { kind: "confirm"; id: number; lease: number; leastMs: number }
   | { kind: "import"; id: number; effect: ImportRequest }
   | ({ kind: "review"; id: number } & ReviewCall)
@@ -55,8 +53,8 @@ export type Question = Exclude<Request, { kind: "abandon" | "drop" | "close" }>;
 export interface Reply {
   kind: "reply";
   id: number;
-  /** The ledger's final answer to a `send`. */
-  result?: Result;
+  /** The ledger's final answer to a `send`, an encoded Result. */
+  result?: Uint8Array;
   /** The answer to a `confirm`: how much longer the lease is fresh. */
   freshMs?: number;
   /** The answer to an `import`. */

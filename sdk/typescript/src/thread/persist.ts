@@ -1,15 +1,13 @@
 import { invalid, LedgerError } from "../errors.js";
-import type { Op, Result } from "../gen/intentledger/v1/stream_pb.js";
 import { now, type Signal, sleep, within } from "../signals.js";
 import { turnstile } from "../turnstile.js";
 import type { Cluster } from "./cluster.js";
 import { CODES, type Settings } from "./messages.js";
+import { encodeOp, type EncodedOp, type EncodedResult, type OpInit, requestOf } from "./op.js";
 
 // Past these a node would end the stream, and with it everybody's operations. The ledger's own limits are lower.
 const MAX_OP_BYTES = (8 << 20) - 1024;
 const MAX_OP_PARTS = (1 << 17) - 1024;
-/** The most that a tag with a length or a number takes. */
-const FIELD_BYTES = 12;
 
 /** In a crowd, the polls that a failover has cut off must not all come back at once. */
 const POLL_SPREAD_MS = 2_000;
@@ -19,23 +17,23 @@ const PASSING = [CODES.unavailable, CODES.canceled, CODES.deadline_exceeded];
  * Sends an operation until it has a final answer; every one is safe to repeat. If it must
  * give up, it returns the last failure, or nothing if the signal aborted before there was one.
  */
-export async function persist(cluster: Cluster, settings: Settings, op: Op, signal: Signal, elsewhere = false): Promise<Result | LedgerError | undefined> {
-  const size = sizeOf(op);
-  if (size > MAX_OP_BYTES) return invalid(`the request is about ${size} bytes, and the limit is ${MAX_OP_BYTES}`);
-  if (size > MAX_OP_PARTS && partsOf(op.request.value) > MAX_OP_PARTS) return invalid(`the request has a list that is far past its limit: over ${MAX_OP_PARTS} entries and parts of them`);
-  const limitMs = Math.min(waitMsOf(op) + settings.retryMs, 2 ** 31 - 1);
-  const outcome = await within(limitMs, signal, (limited) => retry(cluster, settings, op, size, limited, elsewhere));
+export async function persist(cluster: Cluster, settings: Settings, op: EncodedOp, signal: Signal, elsewhere = false): Promise<EncodedResult | LedgerError | undefined> {
+  const size = op.bytes.length;
+  if (size > MAX_OP_BYTES) return invalid(`the request is ${size} bytes, and the limit is ${MAX_OP_BYTES}`);
+  if (size > MAX_OP_PARTS && partsOf(requestOf(op).value) > MAX_OP_PARTS) return invalid(`the request has a list that is far past its limit: over ${MAX_OP_PARTS} entries and parts of them`);
+  const limitMs = Math.min(op.waitMs + settings.retryMs, 2 ** 31 - 1);
+  const outcome = await within(limitMs, signal, (limited) => retry(cluster, settings, op, limited, elsewhere));
   return outcome ?? (signal.aborted ? undefined : new LedgerError("unavailable", `no node answered in ${limitMs} ms`));
 }
 
-async function retry(cluster: Cluster, settings: Settings, op: Op, size: number, signal: Signal, elsewhere: boolean): Promise<Result | LedgerError | undefined> {
+async function retry(cluster: Cluster, settings: Settings, op: EncodedOp, signal: Signal, elsewhere: boolean): Promise<EncodedResult | LedgerError | undefined> {
   const failures = { links: 0, denials: 0, unavailable: 0, overloaded: 0 };
-  const task = taskOf(op);
-  const waitUntil = now() + waitMsOf(op);
+  const { task } = op;
+  const waitUntil = now() + op.waitMs;
   let last: LedgerError | undefined;
   let piledUp = false;
   while (!signal.aborted) {
-    if (last && cluster.crowded && op.request.case === "pollChores" && waitMsOf(op) > 0) await sleep(Math.random() * POLL_SPREAD_MS, signal);
+    if (last && cluster.crowded && op.method === "pollChores" && op.waitMs > 0) await sleep(Math.random() * POLL_SPREAD_MS, signal);
     const link = cluster.pick(task, Number(elsewhere && !last));
     if (!link) {
       last = cluster.trouble() ?? last;
@@ -44,7 +42,7 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
       piledUp = true;
       continue;
     }
-    if (piledUp && op.request.case === "begin") {
+    if (piledUp && op.method === "begin") {
       await turnstile();
       piledUp = false;
       continue;
@@ -53,7 +51,7 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
     // Several nodes in a row are seldom dead. More likely the request takes longer to
     // upload than the silence limit, and would go round them for ever.
     if (failures.links > 1) link.excusedUntil = now() + (settings.silenceMs << Math.min(failures.links - 2, 6));
-    const result = await link.exchange(last ? withWaitUntil(op, waitUntil) : op, size, signal);
+    const result = await link.exchange(last ? withWaitUntil(op, waitUntil) : op, signal);
     if (!result) break;
     if (result instanceof LedgerError) {
       last = result;
@@ -61,11 +59,12 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
       if (++failures.links > 3) await backoff(failures.links - 3, signal);
       continue;
     }
-    if (result.response.case !== "error") {
-      if (task && link.streams) cluster.served(task, result.servedBy, link);
+    const { response, servedBy } = result.head;
+    if (response.case !== "error") {
+      if (task && link.streams) cluster.served(task, servedBy, link);
       return result;
     }
-    const { code, message, refusal } = result.response.value;
+    const { code, message, refusal } = response.value;
     if (PASSING.includes(code)) {
       last = new LedgerError("unavailable", message);
       cluster.doubt(link, task);
@@ -82,34 +81,10 @@ async function retry(cluster: Cluster, settings: Settings, op: Op, size: number,
   return last;
 }
 
-function waitMsOf({ request: { value } }: Op): number {
-  return value && "waitMs" in value ? value.waitMs : 0;
-}
-
 /** Takes the time spent off a request's wait, which would otherwise start again at each node. A poll spends nobody's patience. */
-function withWaitUntil(op: Op, until: number): Op {
-  if (waitMsOf(op) === 0 || op.request.case === "pollChores") return op;
-  const value = { ...op.request.value, waitMs: Math.max(Math.floor(until - now()), 0) };
-  return { ...op, request: { ...op.request, value } as Op["request"] };
-}
-
-/** The name whose partition serves an operation. */
-function taskOf({ request: { value } }: Op): string | undefined {
-  if (value && "working" in value) return value.provider;
-  if (value && "task" in value) return value.task;
-  if (value && "claims" in value) return value.claims[0]?.attempt?.task;
-  return value && "attempt" in value ? value.attempt?.task : undefined;
-}
-
-/** At least the encoded size. It costs far less than encoding a large request twice. */
-function sizeOf(value: unknown): number {
-  if (value instanceof Uint8Array) return FIELD_BYTES + value.length;
-  if (typeof value === "string") return FIELD_BYTES + (value ? Buffer.byteLength(value) : 0);
-  if (typeof value !== "object" || value === null) return FIELD_BYTES;
-  const isMap = !Array.isArray(value) && !("$typeName" in value);
-  let size = isMap ? sizeOf(Object.keys(value)) : FIELD_BYTES;
-  for (const field of Object.values(value)) size += sizeOf(field);
-  return size;
+function withWaitUntil(op: EncodedOp, until: number): EncodedOp {
+  if (op.waitMs === 0 || op.method === "pollChores") return op;
+  return encodeOp({ case: op.method, value: { ...requestOf(op).value, waitMs: Math.max(Math.floor(until - now()), 0) } } as OpInit);
 }
 
 /** Counts nested messages, and the entries of lists and maps, as a node does. */

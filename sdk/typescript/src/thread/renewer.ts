@@ -1,11 +1,10 @@
-import { create } from "@bufbuild/protobuf";
 import { LedgerError } from "../errors.js";
 import type { Attempt } from "../gen/intentledger/v1/ledger_pb.js";
-import { OpSchema } from "../gen/intentledger/v1/stream_pb.js";
 import { Moment, now, type Signal, sleep, within } from "../signals.js";
 import type { Cluster } from "./cluster.js";
 import { type Link, TICK_MS } from "./link.js";
 import { freshPartOf, type LeaseOrder } from "./messages.js";
+import { encodeOp } from "./op.js";
 
 const BATCH = 1_000;
 const SHORT_LEASE_MS = 2_000;
@@ -16,7 +15,6 @@ const RENEW_TIMEOUT_MS = 5_000;
 
 interface Lease extends LeaseOrder {
   ref: Attempt;
-  ms: number;
   /** When the last request that the ledger honoured was sent. The lease holds for `ms` from then. */
   confirmedAt: Moment;
   dueAt: number;
@@ -38,9 +36,9 @@ export class Renewer {
     private readonly onFenced: (lease: number) => void,
   ) {}
 
-  add(order: LeaseOrder, ref: Attempt, ms: number, sentAt: Moment): void {
+  add({ id, ms, until }: LeaseOrder, ref: Attempt, sentAt: Moment): void {
     if (ms < SHORT_LEASE_MS) this.cluster.hurry(); // There would be little time for a dial once the home has failed.
-    this.#leases.set(order.id, { ref, ms, confirmedAt: sentAt, tries: Number(sentAt.elapsedMs > ms / 2), dueAt: sentAt.monotonic + renewEvery(ms), ...order });
+    this.#leases.set(id, { id, ms, until, ref, confirmedAt: sentAt, tries: Number(sentAt.elapsedMs > ms / 2), dueAt: sentAt.monotonic + renewEvery(ms) });
     this.#wakeBy(sentAt.monotonic + renewEvery(ms));
   }
 
@@ -98,10 +96,10 @@ export class Renewer {
   }
 
   async #renew(link: Link, batch: Lease[], sentAt: Moment): Promise<void> {
-    const op = create(OpSchema, { request: { case: "renew", value: { attempts: batch.map((lease) => lease.ref) } } });
-    const size = batch.reduce((sum, { ref }) => sum + ref.task.length + ref.step.length, 0);
-    const result = await within(RENEW_TIMEOUT_MS, undefined, (signal) => link.exchange(op, size, signal));
-    if (result instanceof LedgerError || result?.response.case !== "renew") return;
+    const op = encodeOp({ case: "renew", value: { attempts: batch.map((lease) => lease.ref) } });
+    const answer = await within(RENEW_TIMEOUT_MS, undefined, (signal) => link.exchange(op, signal));
+    const result = answer instanceof LedgerError ? undefined : answer?.head;
+    if (result?.response.case !== "renew") return;
     const fenced = new Set(result.response.value.fenced.map(keyOf));
     const unreached = new Set(result.response.value.unreached.map(keyOf));
     if (unreached.size > 0) this.cluster.doubt(link, result.response.value.unreached[0]?.task);
