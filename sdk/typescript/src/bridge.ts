@@ -76,7 +76,7 @@ export class Bridge {
    */
   async send<M extends Method>(method: M, value: RequestOf<M>, options: SendOptions = {}): Promise<ResponseOf<M> | LedgerError> {
     const op = encodeOp({ case: method, value } as OpInit);
-    const { result } = await this.#ask({ kind: "send", id: ++this.#lastId, op, lease: options.lease, elsewhere: options.elsewhere }, options);
+    const { result } = answered(await this.#request({ kind: "send", id: ++this.#lastId, op, lease: options.lease, elsewhere: options.elsewhere }, options), options);
     const response = result && results.decode(result).response;
     if (response?.case !== "error") return response?.value as never;
     const named = value as { task?: string; attempt?: object };
@@ -121,19 +121,20 @@ export class Bridge {
 
   /** Keeps the process alive until the promise settles. */
   async holding<T>(promise: Promise<T>): Promise<T> {
-    this.#hold();
+    this.hold();
     try {
       return await promise;
     } finally {
-      this.#letGo();
+      this.letGo();
     }
   }
 
-  #hold(): void {
+  /** Keeps the process alive until `letGo`. */
+  hold(): void {
     if (this.#holds++ === 0) this.#port.ref();
   }
 
-  #letGo(): void {
+  letGo(): void {
     if (--this.#holds === 0) this.#port.unref();
   }
 
@@ -159,20 +160,24 @@ export class Bridge {
     await this.holding(this.#left);
   }
 
-  async #ask(request: Question, { signal, idle }: SendOptions): Promise<Reply> {
+  async #ask(request: Question, options: SendOptions): Promise<Reply> {
+    return answered(await this.#request(request, options), options);
+  }
+
+  #request(request: Question, { signal, idle }: SendOptions): Promise<Reply> {
     this.closed.throwIfAborted();
     signal?.throwIfAborted();
-    const replied = new Promise<Reply>((resolve) => this.#waiting.set(request.id, resolve));
+    const { id } = request;
     this.#post(request);
-    const unwatch = onAbort(signal, () => this.#post({ kind: "abandon", id: request.id }));
-    if (!idle) this.#hold();
-    const reply = await replied;
-    if (!idle) this.#letGo();
-    unwatch();
-    if ((reply.result ?? reply.freshMs ?? reply.verdict ?? reply.answer ?? reply.connected) !== undefined) return reply;
-    // A caller whose time ran out during an outage is better told of the outage.
-    if (signal?.aborted && !(reply.failure && isTimeout(signal.reason))) throw signal.reason;
-    throw new LedgerError(reply.failure?.code ?? "internal", reply.failure?.message ?? "no answer", signal?.aborted ? { cause: signal.reason } : {});
+    const unwatch = onAbort(signal, () => this.#post({ kind: "abandon", id }));
+    if (!idle) this.hold();
+    return new Promise((resolve) => {
+      this.#waiting.set(id, (reply) => {
+        if (!idle) this.letGo();
+        unwatch();
+        resolve(reply);
+      });
+    });
   }
 
   #hear(notices: Notice[]): void {
@@ -195,6 +200,14 @@ export class Bridge {
     this.#closed.abort(new LedgerError("closed", message));
     this.#hear([...this.#waiting.keys()].map((id) => ({ kind: "reply", id, failure: { code: "closed", message } })));
   }
+}
+
+/** Throws unless the reply has an answer. */
+function answered(reply: Reply, { signal }: SendOptions): Reply {
+  if ((reply.result ?? reply.freshMs ?? reply.verdict ?? reply.answer ?? reply.connected) !== undefined) return reply;
+  // A caller whose time ran out during an outage is better told of the outage.
+  if (signal?.aborted && !(reply.failure && isTimeout(signal.reason))) throw signal.reason;
+  throw new LedgerError(reply.failure?.code ?? "internal", reply.failure?.message ?? "no answer", signal?.aborted ? { cause: signal.reason } : {});
 }
 
 function isTimeout(reason: unknown): boolean {

@@ -7,7 +7,7 @@ import { type Chore, ChoreKind, Outcome } from "./gen/intentledger/v1/ledger_pb.
 import { count, MAX_PAYLOAD, millis, text } from "./inputs.js";
 import { type Finding, isBare, kindsOfChecks, opaqueChecks, type Provider, wireFinding } from "./provider.js";
 import { fetchReceipts } from "./receipts.js";
-import { attending, beginBatch, restIfDue } from "./rest.js";
+import { attend, beginBatch, restIfDue } from "./rest.js";
 import { abortable, follow, ignore, lingering, now, sleep, within } from "./signals.js";
 import { MIN_ROUND_MS } from "./wait.js";
 
@@ -63,7 +63,7 @@ export class ChoreWorker {
 
   /** Keeps the process alive until the worker stops. It throws if it cannot serve at all, as when its key is refused. */
   async wait(): Promise<void> {
-    await this.#bridge.holding(attending(this.#stopped));
+    await this.#bridge.holding(this.#stopped.finally(attend()));
     if (this.#failure) throw this.#failure;
   }
 

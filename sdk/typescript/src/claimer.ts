@@ -70,17 +70,20 @@ export class Claimer {
     private readonly resolver: Resolver,
   ) {}
 
+  /** Has the flight take the grant that came with the Begin, if that is for this slot. */
+  takeEarlyGrant(flight: Flight, slot: Slot): Answer | undefined {
+    const first = this.life.firstCall;
+    if (!first?.granted || first.plan.slot !== slot) return undefined;
+    const early = this.#answerOf(first.granted, slot);
+    first.granted = undefined;
+    this.#taken.add(early.claim.token);
+    this.resolver.nextSeq();
+    flight.calling = true;
+    return early;
+  }
+
   /** Returns a grant that the flight has taken, or the committed effect in exactly the slot. */
   async claim(flight: Flight, slot: Slot, kind: ProviderKind | undefined): Promise<Answer> {
-    const first = this.life.firstCall;
-    if (first?.granted && first.plan.slot === slot) {
-      const early = this.#answerOf(first.granted, slot);
-      first.granted = undefined;
-      this.#taken.add(early.claim.token);
-      this.resolver.nextSeq();
-      flight.calling = true;
-      return early;
-    }
     // An earlier copy of the claim may be the one that is granted, and it lacks the newer notes.
     await (this.#unheard.has(amendmentOf(slot)) ? this.journal.flush(flight) : this.journal.makeFit(flight));
     const [answer] = await waitingFor(this.life, [], (spans) => this.#claim(flight, [slot], false, kind, spans));

@@ -174,9 +174,12 @@ export class GrantState {
   }
 
   /** For a call that returned. A fencing provider's grant starts as read, and the ledger lists a commit only if it knows better. An observer logs it. */
-  async reportIfUnread(): Promise<void> {
-    const matters = this.#kind === "fencing" || (this.life.observed && !this.#fenceRead);
-    if (matters && this.#state !== "read") await (this.#markingUnread ??= this.#mark(false).catch(ignore));
+  get mustReportUnread(): boolean {
+    return this.#state !== "read" && (this.#kind === "fencing" || (this.life.observed && !this.#fenceRead));
+  }
+
+  reportUnread(): Promise<void> {
+    return (this.#markingUnread ??= this.#mark(false).catch(ignore));
   }
 
   /** Whether an item was not sent, since its price kept its token back after another item had gone. */

@@ -5,8 +5,8 @@ import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse, Guard } from "./gen/intentledger/v1/ledger_pb.js";
 import { type FirstCall, withdrawBegin } from "./onecall.js";
 import type { Slot } from "./plan.js";
-import { attending } from "./rest.js";
-import { abortable, follow, GRACE_MS, ignore, lingering, Moment, now, onAbort, type Signal, Stop, within } from "./signals.js";
+import { attend } from "./rest.js";
+import { abortable, follow, followLate, GRACE_MS, ignore, lingering, Moment, now, onAbort, type Signal, Stop, within } from "./signals.js";
 import type { StepSettings } from "./step.js";
 import type { Halfway } from "./succession.js";
 import { freshPartOf } from "./thread/messages.js";
@@ -115,6 +115,10 @@ export class Life {
     return this.result !== undefined && this.#disposed && this.#flights.size === 0 && this.isOver;
   }
 
+  get isQuiet(): boolean {
+    return this.#flights.size === 0;
+  }
+
   /** Whether finishing now would cut off none of the attempt's other calls. */
   get alone(): boolean {
     return this.#flights.size === 1 && !this.#releasing;
@@ -205,22 +209,28 @@ export class Life {
    * claim is checked, rather than staying claimed.
    */
   async report<M extends "commit" | "fail">(method: M, request: RequestOf<M>, signal: Signal): Promise<ResponseOf<M> | LedgerError> {
+    const late = new Stop();
+    const unfollow = followLate(late, signal);
     try {
-      return await lingering(signal, (late) => this.send(method, request, late));
+      return await this.send(method, request, late);
     } catch (error) {
       this.end(error);
       throw error;
+    } finally {
+      unfollow();
     }
   }
 
-  /** Runs a request that may finish the step, and that says whether it did. */
-  async finishing(result: Uint8Array, request: () => Promise<boolean>): Promise<void> {
+  /** Awaits a request that may finish the step. */
+  async finishing<T>(result: Uint8Array, request: Promise<T>, hasFinished: (answer: T) => boolean): Promise<T> {
     this.#finishing++;
     try {
-      if (!(await request())) return;
+      const answer = await request;
+      if (!hasFinished(answer)) return answer;
       // The signal stays alive: work that finished the step along with its last effect has yet to return.
       this.result = result;
       this.bridge.dropLease(this.#lease);
+      return answer;
     } finally {
       this.#finishing--;
     }
@@ -234,13 +244,15 @@ export class Life {
     const flight = new Flight(this.seen);
     const unfollow = follow(flight, signal);
     this.#flights.add(flight);
+    const leave = attend();
     try {
-      return await attending(work(flight));
+      return await work(flight);
     } catch (error) {
       // The caller is now told what has changed, so it may go on.
       if (isCode(error, "stale") && error.view) this.seen = error.view;
       throw error;
     } finally {
+      leave();
       unfollow();
       this.#flights.delete(flight);
       if (this.#flights.size === 0) for (const wake of this.#onQuiet.splice(0)) wake();

@@ -17,15 +17,15 @@ let idleSince = -Infinity;
 let slowestMs = 0;
 let resting: Promise<void> | undefined;
 
-/** For a caller that waits for the SDK, and so shows that the program has not finished. */
-export async function attending<T>(work: Promise<T>): Promise<T> {
+/** For a caller that waits for the SDK, and so shows that the program has not finished. It returns a way to stop. */
+export function attend(): () => void {
   callers++;
-  try {
-    return await work;
-  } finally {
-    callers--;
-    shift = { began: now(), ms: FIRST_SHIFT_MS };
-  }
+  return leave;
+}
+
+function leave(): void {
+  callers--;
+  shift = { began: now(), ms: FIRST_SHIFT_MS };
 }
 
 /** Counts a batch of chores as in progress, until the result is called. */

@@ -80,7 +80,11 @@ export function follow(controller: Stop | AbortController, signal: Signal | unde
 export function abortable<T>(promise: Promise<T>, signal: Signal | undefined): Promise<T> {
   return new Promise((resolve, reject) => {
     const unwatch = onAbort(signal, () => reject(signal?.reason as Error));
-    void promise.then(resolve, reject).then(unwatch);
+    const then = <Outcome>(settle: (outcome: Outcome) => void) => (outcome: Outcome) => {
+      unwatch();
+      settle(outcome);
+    };
+    promise.then(then(resolve), then(reject));
   });
 }
 
@@ -99,16 +103,24 @@ export function sleep(ms: number, signal?: Signal, idle = false): Promise<void> 
   });
 }
 
+/** Makes `late` abort a grace period after the signal, until the result is called. */
+export function followLate(late: Stop, signal: Signal): () => void {
+  let timer: NodeJS.Timeout | undefined;
+  const unwatch = onAbort(signal, () => (timer = setTimeout(() => late.abort(signal.reason), GRACE_MS)));
+  return () => {
+    unwatch();
+    clearTimeout(timer);
+  };
+}
+
 /** Runs `work` with a signal that aborts a grace period after the given one. */
 export async function lingering<T>(signal: Signal, work: (late: Signal) => Promise<T>): Promise<T> {
   const late = new Stop();
-  let timer: NodeJS.Timeout | undefined;
-  const unwatch = onAbort(signal, () => (timer = setTimeout(() => late.abort(signal.reason), GRACE_MS)));
+  const unfollow = followLate(late, signal);
   try {
     return await work(late);
   } finally {
-    unwatch();
-    clearTimeout(timer);
+    unfollow();
   }
 }
 
