@@ -6,7 +6,7 @@ import { StartUnread } from "./gen/intentledger/v1/ledger_pb.js";
 import { getters } from "./getters.js";
 import { integer } from "./inputs.js";
 import type { Flight, Life } from "./life.js";
-import { type Basis, basisOf } from "./needs.js";
+import { needsIn, type Shown, totalOf } from "./needs.js";
 import type { ProviderKind } from "./provider.js";
 import { abortable, GRACE_MS, ignore, onAbort, Stop, within } from "./signals.js";
 
@@ -37,7 +37,7 @@ interface Reads {
   fence(): number;
   token(): string;
   sale(): string;
-  basis: Basis;
+  shown: Shown;
   stop: Stop;
 }
 
@@ -46,8 +46,8 @@ const withReads = getters({
   fence: (reads: Reads) => reads.fence(),
   token: (reads: Reads) => reads.token(),
   sale: (reads: Reads) => reads.sale(),
-  needs: ({ basis }: Reads) => basis.needs,
-  total: ({ basis }: Reads) => basis.total,
+  needs: ({ shown }: Reads) => needsIn(shown),
+  total: ({ shown }: Reads) => totalOf(needsIn(shown)),
   signal: ({ stop }: Reads) => stop.native,
 });
 
@@ -95,7 +95,7 @@ export class GrantState {
         return this.#take(token);
       },
       sale: () => (claim.sale === token && this.#state !== "read" ? reads.token() : claim.sale), // A new sale goes by its token.
-      basis: basisOf(() => ({ needs, refunded })),
+      shown: { needs, refunded },
       stop: this.#stop,
     };
     const methods: Pick<Grant, "readToken" | "charged"> = {

@@ -130,7 +130,7 @@ export class Life {
 
   async begin(): Promise<BeginResponse> {
     const { task, step, leaseMs, takeover, rank, reopen, requires, approval, input } = this.step;
-    const request = { task, step, leaseMs, takeover, rank, reopen, requires, approval, input, claim: this.firstCall?.claim, compare: this.firstCall?.compare };
+    const request = { attemptId: "", waitMs: 0, task, step, leaseMs, takeover, rank, reopen, requires, approval, input, claim: this.firstCall?.claim, compare: this.firstCall?.compare };
     let lost = 0;
     this.signal.throwIfAborted();
     for (const wait = this.wait(this.signal); ; ) {
@@ -139,15 +139,16 @@ export class Life {
       const sentAt = new Moment();
       this.#fresh = { since: sentAt, ms: freshPartOf(leaseMs) };
       const lease = { id: this.#lease, ms: leaseMs, until: this.#deadline };
-      const sent = { attemptId: this.#attemptId, waitMs: wait.next(), ...request };
+      request.attemptId = this.#attemptId;
+      request.waitMs = wait.next();
       let answer, late;
       try {
-        answer = await this.bridge.send("begin", sent, { signal: this.signal, lease, elsewhere: lost % 2 === 1 });
+        answer = await this.bridge.send("begin", request, { signal: this.signal, lease, elsewhere: lost % 2 === 1 });
         // A lease cannot be renewed until the answer has come, so a slow node can use it up.
         late = sentAt.elapsedMs > leaseMs / 2;
         if (late && !(answer instanceof LedgerError)) answer = await this.#unlessFenced(answer);
       } catch (error) {
-        if (sent.claim && !isCode(error, "invalid", "denied")) await withdrawBegin(this.bridge, sent);
+        if (request.claim && !isCode(error, "invalid", "denied")) await withdrawBegin(this.bridge, request);
         throw error;
       }
       if (!(answer instanceof LedgerError)) {

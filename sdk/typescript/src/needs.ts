@@ -51,12 +51,12 @@ const withBasis = getters({
   total: (shown: () => Shown) => totalOf(needsIn(shown())),
 });
 
-function needsIn({ needs }: Shown): Shown["needs"] {
+export function needsIn({ needs }: Shown): Shown["needs"] {
   if (needs.every(({ token }) => token)) return needs;
   throw invalid("observe-only mode cannot show the needs: the ledger has no record of one, or did not answer");
 }
 
-function totalOf(needs: Shown["needs"]): number {
+export function totalOf(needs: Shown["needs"]): number {
   const priced = needs.filter(({ amount }) => amount !== 0);
   const unknown = priced.find(({ amount }) => Number.isNaN(amount));
   if (unknown) throw invalid(`the needs have no total, because the amount of ${unknown.token} is unknown`);
