@@ -99,6 +99,7 @@ export interface Claim<Request = unknown, Receipt = unknown> extends Part {
 export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
   if (!claim?.intent) throw new Error("intentledger: an answer lacks its claim");
   const amount = claim.amountUnknown ? NaN : Number(claim.amount);
+  const part = partOf(claim.token, amount, claim.part);
   const fields = {
     token: claim.token,
     task: claim.task,
@@ -130,9 +131,20 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     grouped: claim.grouped,
     traceId: claim.traceId,
     follows: claim.follows && { token: claim.follows.token, how: v1.Succession[claim.follows.how].toLowerCase() as "replace" | "swap" | "amend" },
-    amended: claim.amended.map((part) => amendedOf(codec, part)),
+    amended: claim.amended.map((earlier) => amendedOf(codec, earlier)),
+    // One by one, since V8 would make a spread or an Object.assign of so many a hash table.
+    purpose: part.purpose,
+    ownAmount: part.ownAmount,
+    currency: part.currency,
+    key: part.key,
+    sale: part.sale,
+    paid: part.paid,
+    held: part.held,
+    releasesRest: part.releasesRest,
+    failed: part.failed,
+    failedCancels: part.failedCancels,
   };
-  return withPayloads({ codec, claim }, Object.assign(fields, partOf(claim.token, amount, claim.part)));
+  return withPayloads({ codec, claim }, fields);
 }
 
 interface Stored {

@@ -197,7 +197,7 @@ export class Life {
 
   /** Sends an operation of this attempt, as Bridge.send does. */
   async send<M extends Method>(method: M, request: RequestOf<M>, signal: Signal): Promise<ResponseOf<M> | LedgerError> {
-    const answer = await this.bridge.send(method, Object.assign({}, request, { attempt: this.ref }) as never, { signal });
+    const answer = await this.bridge.send(method, { attempt: this.ref, ...request } as never, { signal });
     // A withdrawal in the background may be fenced by the attempt's own finish.
     const byOwnFinish = (this.#finishing > 0 || this.result !== undefined) && method !== "finish" && method !== "commit";
     if (isCode(answer, "fenced") && !byOwnFinish) this.end(answer);

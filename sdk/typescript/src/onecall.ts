@@ -29,8 +29,9 @@ export function firstCallOf(life: Life, effect: Asked, kind: ProviderKind | unde
   try {
     const plan = planOf(life, effect);
     const { slot } = plan;
-    const copy = { claimId: randomUUID(), seq: 1n, raisesSeq: true, follows: slot.follows && { ...slot.follows, seq: 1n }, workerTimeMs: BigInt(Math.floor(Date.now())), traceId };
-    const claim = Object.assign({ strict: true, standsAlone: life.standsAlone, startUnread: startUnread(kind) }, slot, copy);
+    const workerTimeMs = BigInt(Math.floor(Date.now()));
+    const claim = { claimId: randomUUID(), seq: 1n, raisesSeq: true, workerTimeMs, traceId, strict: true, standsAlone: life.standsAlone, startUnread: startUnread(kind), ...slot };
+    claim.follows &&= Object.assign({ seq: 1n }, claim.follows);
     if (plan.price) return { effect, plan, compare: { ...claim, request: plan.request, dry: { needsOnly: true } } };
     return effect.before ? { effect, plan, compare: claim } : { effect, plan, claim };
   } catch {

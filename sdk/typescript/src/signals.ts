@@ -25,7 +25,7 @@ export class Moment {
 export class Stop {
   aborted = false;
   reason: unknown;
-  readonly watchers = new Set<{ react: () => void }>();
+  watchers: Set<{ react: () => void }> | undefined;
   #native: AbortController | undefined;
 
   get native(): AbortSignal {
@@ -38,7 +38,7 @@ export class Stop {
     if (this.aborted) return;
     this.aborted = true;
     this.reason = reason;
-    for (const { react } of this.watchers) react();
+    for (const { react } of this.watchers ?? []) react();
   }
 
   throwIfAborted(): void {
@@ -62,7 +62,7 @@ function mirrorOf(signal: AbortSignal): Stop {
 export function onAbort(signal: Signal | undefined, react: () => void): () => void {
   if (signal?.aborted) react();
   if (!signal || signal.aborted) return ignore;
-  const { watchers } = signal instanceof Stop ? signal : mirrorOf(signal);
+  const watchers = ((signal instanceof Stop ? signal : mirrorOf(signal)).watchers ??= new Set());
   const watcher = { react };
   watchers.add(watcher);
   return () => {
@@ -80,11 +80,16 @@ export function follow(controller: Stop | AbortController, signal: Signal | unde
 export function abortable<T>(promise: Promise<T>, signal: Signal | undefined): Promise<T> {
   return new Promise((resolve, reject) => {
     const unwatch = onAbort(signal, () => reject(signal?.reason as Error));
-    const then = <Outcome>(settle: (outcome: Outcome) => void) => (outcome: Outcome) => {
-      unwatch();
-      settle(outcome);
-    };
-    promise.then(then(resolve), then(reject));
+    promise.then(
+      (value) => {
+        unwatch();
+        resolve(value);
+      },
+      (error: unknown) => {
+        unwatch();
+        reject(error as Error);
+      },
+    );
   });
 }
 

@@ -1,7 +1,7 @@
 // Encodes and decodes the stream's messages, with the shapes and the bytes of the protobuf library.
 //
 // The library visits each field that a message could have, and builds a large one key by key, which V8 then keeps as a hash
-// table. Here the work goes by the fields that are set, and a message begins as a copy of a blank one. That is cheap enough
+// table. Here the work goes by the fields that are set, and a message begins as a literal. That is cheap enough
 // for the caller's thread, so only bytes pass between the threads. See journal/client-speed.md.
 import { create, type DescField, type DescMessage, type MessageInitShape, type MessageShape, ScalarType } from "@bufbuild/protobuf";
 import { BinaryReader, BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
@@ -97,15 +97,28 @@ function endOf(reader: BinaryReader): number {
   return reader.pos + length;
 }
 
+/** V8 makes a large object cheaply only from a literal, so this compiles one, unless the process forbids that. */
+function blankMaker(desc: DescMessage, fields: DescField[]): () => Fields {
+  const parts = fields.map(({ fieldKind, oneof, localName }) => {
+    if (oneof) return `${oneof.localName}: { case: undefined }`;
+    return `${localName}: ${fieldKind === "list" ? "[]" : fieldKind === "map" ? "{}" : `zero.${localName}`}`;
+  });
+  try {
+    // eslint-disable-next-line @typescript-eslint/no-implied-eval -- It holds only the names of the schema's fields.
+    const compile = new Function("zero", `return () => ({ $typeName: zero.$typeName, ${[...new Set(parts)].join()} });`);
+    return (compile as (zero: object) => () => Fields)(create(desc));
+  } catch {
+    return () => create(desc);
+  }
+}
+
 /** The fields of one type of message. */
 class Layout implements Coder {
   readonly wireType = WireType.LengthDelimited;
   readonly #byName = new Map<string, Field>();
   readonly #byNumber = new Map<number, Field>();
-  readonly #lists: string[];
-  readonly #maps: string[];
   readonly #oneofs: string[];
-  readonly #blank: Fields;
+  readonly #blank: () => Fields;
 
   constructor(desc: DescMessage, wanted: (field: DescField) => boolean, known: Map<DescMessage, Layout>) {
     known.set(desc, this);
@@ -115,9 +128,8 @@ class Layout implements Coder {
       this.#byName.set(field.name, field);
       this.#byNumber.set(each.number, field);
     }
-    const namesOf = (kind: DescField["fieldKind"]) => fields.filter(({ fieldKind }) => fieldKind === kind).map(({ localName }) => localName);
-    [this.#lists, this.#maps, this.#oneofs] = [namesOf("list"), namesOf("map"), desc.oneofs.map(({ localName }) => localName)];
-    this.#blank = Object.fromEntries(Object.entries(create(desc)).filter(([name]) => name === "$typeName" || this.#byName.has(name) || this.#oneofs.includes(name)));
+    this.#oneofs = desc.oneofs.map(({ localName }) => localName);
+    this.#blank = blankMaker(desc, fields);
   }
 
   write(writer: BinaryWriter, message: Fields): void {
@@ -136,9 +148,7 @@ class Layout implements Coder {
   }
 
   read(reader: BinaryReader, end = endOf(reader)): Fields {
-    const message = { ...this.#blank };
-    for (const name of this.#lists) message[name] = [];
-    for (const name of this.#maps) message[name] = {};
+    const message = this.#blank();
     while (reader.pos < end) {
       const tag = reader.uint32();
       const field = this.#byNumber.get(tag >>> 3);
@@ -153,7 +163,7 @@ export class Wire<Desc extends DescMessage> {
   #layout: Layout | undefined;
   #writer: BinaryWriter | undefined;
 
-  /** It skips the fields that are not `wanted`, and leaves them out of what it decodes. */
+  /** It skips the fields that are not `wanted`, and need not have them in what it decodes. */
   constructor(
     private readonly desc: Desc,
     private readonly wanted: (field: DescField) => boolean = () => true,
