@@ -80,16 +80,7 @@ export function follow(controller: Stop | AbortController, signal: Signal | unde
 export function abortable<T>(promise: Promise<T>, signal: Signal | undefined): Promise<T> {
   return new Promise((resolve, reject) => {
     const unwatch = onAbort(signal, () => reject(signal?.reason as Error));
-    promise.then(
-      (value) => {
-        unwatch();
-        resolve(value);
-      },
-      (error: unknown) => {
-        unwatch();
-        reject(error as Error);
-      },
-    );
+    void promise.then(resolve, reject).then(unwatch);
   });
 }
 

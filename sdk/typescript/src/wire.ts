@@ -12,20 +12,20 @@ type Fields = Record<string, unknown>;
 /** How one value of a type is written and read. */
 interface Coder {
   wireType: WireType;
-  write(writer: BinaryWriter, value: never): unknown;
+  write(writer: BinaryWriter, value: unknown): unknown;
   read(reader: BinaryReader): unknown;
 }
 
 const SCALARS: Partial<Record<ScalarType, Coder>> = {
-  [ScalarType.BOOL]: { wireType: WireType.Varint, write: (w, value) => w.bool(value), read: (r) => r.bool() },
-  [ScalarType.INT32]: { wireType: WireType.Varint, write: (w, value) => w.int32(value), read: (r) => r.int32() },
-  [ScalarType.UINT32]: { wireType: WireType.Varint, write: (w, value) => w.uint32(value), read: (r) => r.uint32() },
-  [ScalarType.INT64]: { wireType: WireType.Varint, write: (w, value) => w.int64(value), read: (r) => r.int64() },
-  [ScalarType.UINT64]: { wireType: WireType.Varint, write: (w, value) => w.uint64(value), read: (r) => r.uint64() },
-  [ScalarType.FIXED32]: { wireType: WireType.Bit32, write: (w, value) => w.fixed32(value), read: (r) => r.fixed32() },
-  [ScalarType.FIXED64]: { wireType: WireType.Bit64, write: (w, value) => w.fixed64(value), read: (r) => r.fixed64() },
-  [ScalarType.STRING]: { wireType: WireType.LengthDelimited, write: (w, value) => w.string(value), read: (r) => r.string() },
-  [ScalarType.BYTES]: { wireType: WireType.LengthDelimited, write: (w, value) => w.bytes(value), read: (r) => r.bytes() },
+  [ScalarType.BOOL]: { wireType: WireType.Varint, write: (w, value: boolean) => w.bool(value), read: (r) => r.bool() },
+  [ScalarType.INT32]: { wireType: WireType.Varint, write: (w, value: number) => w.int32(value), read: (r) => r.int32() },
+  [ScalarType.UINT32]: { wireType: WireType.Varint, write: (w, value: number) => w.uint32(value), read: (r) => r.uint32() },
+  [ScalarType.INT64]: { wireType: WireType.Varint, write: (w, value: bigint) => w.int64(value), read: (r) => r.int64() },
+  [ScalarType.UINT64]: { wireType: WireType.Varint, write: (w, value: bigint) => w.uint64(value), read: (r) => r.uint64() },
+  [ScalarType.FIXED32]: { wireType: WireType.Bit32, write: (w, value: number) => w.fixed32(value), read: (r) => r.fixed32() },
+  [ScalarType.FIXED64]: { wireType: WireType.Bit64, write: (w, value: bigint) => w.fixed64(value), read: (r) => r.fixed64() },
+  [ScalarType.STRING]: { wireType: WireType.LengthDelimited, write: (w, value: string) => w.string(value), read: (r) => r.string() },
+  [ScalarType.BYTES]: { wireType: WireType.LengthDelimited, write: (w, value: Uint8Array) => w.bytes(value), read: (r) => r.bytes() },
 };
 
 function scalarCoder(type: ScalarType): Coder {
@@ -55,15 +55,15 @@ class Field {
 
   write(writer: BinaryWriter, value: unknown): void {
     if (this.#kind === "list") {
-      for (const item of value as never[]) this.#coder.write(writer.uint32(this.#tag), item);
+      for (const item of value as unknown[]) this.#coder.write(writer.uint32(this.#tag), item);
     } else if (this.#key) {
       for (const [key, item] of Object.entries(value as Fields)) {
-        this.#key.write(writer.uint32(this.#tag).fork().tag(1, this.#key.wireType), key as never);
-        this.#coder.write(writer.tag(2, this.#coder.wireType), item as never);
+        this.#key.write(writer.uint32(this.#tag).fork().tag(1, this.#key.wireType), key);
+        this.#coder.write(writer.tag(2, this.#coder.wireType), item);
         writer.join();
       }
     } else if (!this.#omitsZero || (value instanceof Uint8Array ? value.length : value)) {
-      this.#coder.write(writer.uint32(this.#tag), value as never);
+      this.#coder.write(writer.uint32(this.#tag), value);
     }
   }
 
@@ -150,10 +150,10 @@ class Layout implements Coder {
   read(reader: BinaryReader, end = endOf(reader)): Fields {
     const message = this.#blank();
     while (reader.pos < end) {
-      const tag = reader.uint32();
-      const field = this.#byNumber.get(tag >>> 3);
-      if (field) field.read(reader, tag & 7, message);
-      else reader.skip(tag & 7, tag >>> 3);
+      const [number, wireType] = reader.tag();
+      const field = this.#byNumber.get(number);
+      if (field) field.read(reader, wireType, message);
+      else reader.skip(wireType, number);
     }
     return message;
   }

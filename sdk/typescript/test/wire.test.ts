@@ -34,7 +34,7 @@ for (const schema of [OpSchema, ResultSchema] as DescMessage[]) test(`every ${sc
   assert.ok(oneof);
   for (const field of oneof.fields) {
     for (const value of [{}, ...[ZEROS, SMALL, EXTREME].map((values) => valueFor(field, values))]) {
-      const init = { id: 7n, [oneof.localName]: { case: field.localName, value } } as never;
+      const init: Values = { id: 7n, [oneof.localName]: { case: field.localName, value } };
       const bytes = toBinary(schema, create(schema, init));
       const expected = fromBinary(schema, bytes);
       assert.deepEqual(fromBinary(schema, wire.encode(init)), expected, field.name);
