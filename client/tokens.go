@@ -25,15 +25,16 @@ const (
 // No token is in both taken and disowned. That is what makes it safe to decline a grant
 // that seems to have no owner while its owner's answer may still be on the way.
 type tokens struct {
-	taken      []string // Handed to a Call, or about to be.
-	disowned   []string // Declined unused, or about to be.
-	inherited  []*inheritance
-	line       line
-	seq        uint64               // Of the last Resolve or Claim.
-	resolving  sync.Map             // By token, a channel that is closed when its Resolve ends.
-	parked     map[string]bool      // It was still in doubt after the whole patience.
-	firstCalls map[string]firstCall // By token.
-	unheard    sync.Map             // By amendment, the claimName of its claim that went unanswered.
+	taken       []string // Handed to a Call, or about to be.
+	disowned    []string // Declined unused, or about to be.
+	inherited   []*inheritance
+	line        line
+	seq         uint64          // Of the last Resolve or Claim.
+	resolving   sync.Map        // By token, a channel that is closed when its Resolve ends.
+	parked      map[string]bool // It was still in doubt after the whole patience.
+	timesParked int
+	firstCalls  map[string]firstCall // By token.
+	unheard     sync.Map             // By amendment, the claimName of its claim that went unanswered.
 }
 
 // take reserves the granted tokens for f's call, unless one has been disowned.

@@ -15,6 +15,8 @@ const (
 	maxSlice = 30 * time.Second
 	// minRound keeps a refusal that the ledger does not park from being repeated in a tight loop.
 	minRound = 50 * time.Millisecond
+	// A caller that has been told of a parked claim more often than this asks in a loop, so its looks last ever longer.
+	quickLooks = 4
 	// answerTime is kept back from a context's deadline, so that the caller gets the
 	// refusal, with its claims, rather than a timeout.
 	answerTime = 250 * time.Millisecond
@@ -34,7 +36,8 @@ type wait struct {
 	patient bool          // limit is the whole Patience, not what the context leaves.
 	round   time.Duration // When the last slice began.
 
-	lookFirst bool // The next request is not to wait.
+	lookFirst bool          // The next request is to wait only
+	looksFor  time.Duration // for this long.
 }
 
 func newWait(ctx context.Context, s *Step) wait {
@@ -56,7 +59,7 @@ func (w *wait) next() uint32 {
 	w.round = time.Since(w.start)
 	if w.lookFirst {
 		w.lookFirst = false
-		return 0
+		return millis(min(w.looksFor, w.slice))
 	}
 	return millis(min(w.slice, w.limit-w.round))
 }
@@ -83,6 +86,9 @@ func (a *Attempt) newWait(ctx context.Context) wait {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	w.lookFirst = len(a.tokens.parked) > 0
+	if loops := a.tokens.timesParked - quickLooks; loops > 0 {
+		w.looksFor = minRound << min(loops, 10)
+	}
 	return w
 }
 
@@ -110,6 +116,7 @@ func (w *wait) verdict(a *Attempt, refusal *Error) error {
 	for _, token := range tokens {
 		a.tokens.parked[token] = true
 	}
+	a.tokens.timesParked++
 	parked := *refusal
 	parked.parked = true
 	return &parked

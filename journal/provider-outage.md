@@ -69,12 +69,15 @@ So no way of storing them would do. They must not begin to wait, or must end.
 So a provider whose calls fail while its checks work keeps a window of about 128 a partition, and one that is back doubles its calls until it slows.
 A slow commit first earned nothing. All calls in flight are slow together, so the window fell to 0, and a model provider was only 30% used. With 0.5 it is over 85%.
 
-**The waitlist.** Each refused caller is told to come 1 ms after the last, for each shard. That is one number too. The callers ask at a steady rate, and the backlog drains at that same rate.
-There is the trade: a step that has been given back cannot be called sooner. At 1,500 a second, with waits of up to 5 s held, 26,000 attempts were live. It is now 1,000 and 2 s.
+**The waitlist.** Each refused caller is told to come 2 ms after the last, for each shard. That is one number too. The callers ask at a steady rate, and the backlog drains at that same rate.
+There is the trade: a step that has been given back cannot be called sooner. At 1,500 a second, with waits of up to 5 s held, 26,000 attempts were live. At 1,000 the returns nearly doubled the Begins, and a bystander's p99 rose 2.5 times. It is now 500 and 3 s.
 A wait is also at most half of the outage so far, since callers that ignore it would lengthen the list for ever. Past that point they return at about twice the provider's usual rate.
 
 **In the rules.** The refusal is the last test of a claim, and not the scheduler's. A resent claim that was granted, or a retry that is handed its effect, must not be told that nothing was sent.
 A replacement whose base has gone is spared. Credit was first spent when a grant was committed, and all claims of that round then passed as one probe: 43 new doubts a second, where 12 were meant.
+
+**Callers that ask in a loop.** A bystander's p99 still went from 90 ms to over 1 s, from 90 s into the outage on. That is when the 2,400 attempts in doubt had used up their patience. The Go and TypeScript SDKs
+then answer "parked" at once, the generator asked again, and each refusal wrote a note: the nodes' garbage tripled. After four such answers, an attempt's looks now wait at the ledger, twice as long each time. Python's always did.
 
 **Found on the way.** The simulator's second ledger was never told that a request's wait was over. The ferry is its first client to raise its seq and outwait a refusal, and showed that.
 

@@ -29,10 +29,10 @@ const (
 	probeShare, leastProbeGap, mostProbeGap = 16, time.Second, 15 * time.Second
 
 	// Refused callers come back to each shard at about this rate, which a backlog therefore drains at too.
-	returnsPerS = 1000
+	returnsPerS = 500
 	// The ledger holds a claim for a wait of up to longestHeld. For a longer one its caller gets the refusal, and
 	// can give its step back. The task then has no attempt, and leaves memory.
-	leastPause, longestHeld = time.Second, 2 * time.Second
+	leastPause, longestHeld = time.Second, 3 * time.Second
 	// It holds them all at first, so that a short outage fails no step.
 	allHeldFor = 10 * time.Second
 	// No caller stays away for longer than this, nor for more than half of the outage so far.

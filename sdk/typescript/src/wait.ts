@@ -9,6 +9,9 @@ const MAX_SLICE_MS = 30_000;
 export const MIN_ROUND_MS = 50;
 /** Kept back from a deadline, so that the caller gets the refusal, with its claims, rather than a timeout. */
 const ANSWER_MS = 250;
+/** A caller that has been told of a parked claim more often than this asks in a loop, so its looks last ever longer. */
+const QUICK_LOOKS = 4;
+const timesParked = new WeakMap<Set<string>, number>();
 
 /**
  * Spends a step's patience on one refusal. The waiting itself is done by the ledger, in
@@ -45,7 +48,11 @@ export class Wait {
   /** The wait_ms of the next request. */
   next(): number {
     this.#roundBegan = this.#elapsed;
-    if (this.parked.size > 0 && !this.#refused) return 0; // What is in the way may be parked already.
+    if (this.parked.size > 0 && !this.#refused) {
+      // What is in the way may be parked already.
+      const loops = (timesParked.get(this.parked) ?? 0) - QUICK_LOOKS;
+      return loops > 0 ? Math.ceil(Math.min(MIN_ROUND_MS * 2 ** loops, this.#slice)) : 0;
+    }
     return Math.ceil(Math.max(Math.min(this.#slice, this.#limit - this.#roundBegan), 0));
   }
 
@@ -56,6 +63,7 @@ export class Wait {
     const inDoubt = refusal.code === "unresolved" ? refusal.claims.filter(({ state, pending }) => state === "in_doubt" && !pending) : [];
     if (spent && this.#patient) for (const { token } of inDoubt) this.parked.add(token);
     if (inDoubt.some(({ token }) => this.parked.has(token))) {
+      timesParked.set(this.parked, (timesParked.get(this.parked) ?? 0) + 1);
       const message = `parked: ${refusal.message}. If no check can decide it, a person must: see intentledger claims`;
       throw refusal.saying(message, { parked: true, advice: listing(ADVICE.parked, refusal.claims) });
     }
