@@ -130,12 +130,12 @@ export class Life {
 
   async begin(): Promise<BeginResponse> {
     const { task, step, leaseMs, takeover, rank, reopen, requires, approval, input } = this.step;
-    const request = { attemptId: "", waitMs: 0, task, step, leaseMs, takeover, rank, reopen, requires, approval, input, claim: this.firstCall?.claim, compare: this.firstCall?.compare };
+    const request = { attemptId: "", waitMs: 0, backlog: false, task, step, leaseMs, takeover, rank, reopen, requires, approval, input, claim: this.firstCall?.claim, compare: this.firstCall?.compare };
     let lost = 0;
     this.signal.throwIfAborted();
     for (const wait = this.wait(this.signal); ; ) {
       const turn = turnstile();
-      if (turn) await abortable(turn, this.signal);
+      if (turn) request.backlog = await abortable(turn, this.signal);
       const sentAt = new Moment();
       this.#fresh = { since: sentAt, ms: freshPartOf(leaseMs) };
       const lease = { id: this.#lease, ms: leaseMs, until: this.#deadline };
