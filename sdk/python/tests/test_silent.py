@@ -134,6 +134,17 @@ def test_in_a_large_crowded_cluster_a_busy_client_dials_a_leader_for_a_few_reque
         eventually(lambda: last.streams)
 
 
+def test_a_client_that_asks_enough_of_all_leaders_dials_each_at_once(standby_within):
+    standby_within(0.01)
+    with scripted(*"ab" * 9, "a") as (home, *_, last), Ledger(home.address, silence=24) as ledger:
+        home.routes.crowded = True
+        for _ in range(190):
+            ledger.effects("trip")
+        home.routes.routes[0].leader = 19
+        ledger.effects("trip")
+        eventually(lambda: last.streams)
+
+
 def test_the_leading_site_is_dialled_at_once_and_dropped_on_the_word_of_another(standby_within):
     standby_within(1e6)
     with scripted("r", "r", leader=2) as (far, leading), Ledger(far.address, silence=1e4, timeout=20) as ledger:

@@ -81,6 +81,16 @@ test("in a large crowded cluster a busy client dials a leader for a few requests
   await eventually(() => last.streams > 0);
 });
 
+test("a client that asks enough of all leaders dials each at once", async (t) => {
+  const { ledger, last, routes } = await scripted(t, ["a", ...Array<string>(17).fill("b"), "a"], { silenceMs: 24_000 });
+  routes.crowded = true;
+  for (const [leader, requests] of [[1n, 190], [19n, 1]] as const) {
+    for (const route of routes.routes) route.leader = leader;
+    for (let i = 0; i < requests; i++) await ledger.getTask("trip");
+  }
+  await eventually(() => last.streams > 0);
+});
+
 test("the leading site is dialled at once, and dropped on the word of another", async (t) => {
   const { ledger, home, last, routes } = await scripted(t, ["r", "r"], { silenceMs: 10_000_000, retryMs: 20_000 });
   for (const member of routes.members) member.site = `site-${member.id}`;

@@ -68,6 +68,8 @@ export class Cluster {
   #requests = 0;
   /** They are worth a standby in a crowd. */
   #busy = false;
+  /** They are worth a connection to every leader. */
+  #usesAll = false;
   #routes: GetRoutesResponse | undefined;
   #generation = 0n;
   #spansSites = false;
@@ -110,6 +112,7 @@ export class Cluster {
     if (by !== 0n || this.#members.get(route.leader)?.link !== through) route.leader = by || (this.#routes?.members.find(({ addr }) => addr === through.addr)?.id ?? 0n);
     const leader = this.#members.get(route.leader);
     if (++this.#requests >= DIAL_PAYS_IN_CROWD) this.#busy = true;
+    this.#usesAll ||= this.#requests >= this.#allPay();
     if (leader) leader.demand += this.#betterHome(leader, this.#nodes.get(through.addr)) ? this.#dialPays() : 1;
     else this.#stale ||= by !== 0n;
   }
@@ -119,7 +122,7 @@ export class Cluster {
     const node = this.#nodes.get(addr);
     for (const route of this.#routes?.routes ?? []) if (this.#members.get(route.leader) === node) route.leader = 0n;
     [this.#up, this.#standbyAt] = [this.#avoiding(node), 0];
-    for (const replica of this.#routeOf(task)?.replicas.flatMap((id) => this.#members.get(id) ?? []) ?? []) replica.demand += this.#dialPays() / 2;
+    for (const replica of this.#routeOf(task)?.replicas.flatMap((id) => this.#members.get(id) ?? []) ?? []) replica.demand += Math.ceil(this.#dialPays() / 2);
   }
 
   /** Has a standby dialled now, if there is none. */
@@ -184,7 +187,16 @@ export class Cluster {
   }
 
   #dialPays(): number {
+    return this.#usesAll ? 1 : this.#onePays();
+  }
+
+  #onePays(): number {
     return this.crowded ? DIAL_PAYS_IN_CROWD / this.#forwardCost() : DIAL_PAYS;
+  }
+
+  /** A hash spreads tasks over the leaders, so the sum foretells each one's share better than its own count. */
+  #allPay(): number {
+    return this.#onePays() * this.#members.size;
   }
 
   /** Among 3 nodes a forward shares the packets of replication, and among 30 it does not. So a busy client dials sooner. */
@@ -214,10 +226,11 @@ export class Cluster {
   /** Closes the links that did not pay, other than a home and a standby. Routes come with each dial, so stale ones cost the newest link. */
   #sweep(): void {
     const others = this.#inUse().slice(1);
+    this.#usesAll &&= this.#requests >= (this.#allPay() * KEEP_PAYS_IN_CROWD) / DIAL_PAYS_IN_CROWD;
     [this.#requests, this.#busy] = [0, this.#busy && this.#requests >= KEEP_PAYS_IN_CROWD];
     for (const node of others) {
       const unpaid = !node.link?.used || (this.crowded && node.demand < KEEP_PAYS_IN_CROWD / this.#forwardCost() && !node.link.owes);
-      const unused = unpaid && node.rack && (this.#racks(node).size > 1 || !this.#keepsStandby());
+      const unused = unpaid && !this.#usesAll && node.rack && (this.#racks(node).size > 1 || !this.#keepsStandby());
       if (unused || (this.#stale && node === others.at(-1))) node.link?.fail(new Error("the connection was not needed"));
       if (node.link) node.link.used = false;
     }

@@ -76,6 +76,7 @@ class Nodes:
         self._leaders: list[_Node | None] = []  # By partition. A wrong hint costs only a hop.
         self._mixed, self.crowded, self._generation = "", False, 0
         self._requests, self._busy = 0, False  # Since the last sweep; and whether they are worth a standby in a crowd.
+        self._uses_all = False  # They are worth a connection to every leader.
         self._changed = asyncio.Event()
         self._later = asyncio.get_running_loop().call_later
         self._next_look = self._later(0, self._look, 0)
@@ -121,6 +122,7 @@ class Nodes:
         leader = self._leaders[self._partition(task)] = self._members.get(member) if member else self._up.get(link)
         self._requests += 1
         self._busy |= self._requests >= _DIAL_PAYS_IN_CROWD
+        self._uses_all |= self._requests >= self._all_pay()
         if leader is None:
             self._stale = True
         else:
@@ -132,7 +134,7 @@ class Nodes:
         self._up, self._standby_at = {other: self._up[other] for other in self._avoiding(link)}, 0
         for member in self._routes.routes[self._partition(task)].replicas if task else ():
             if member in self._members:
-                self._members[member].demand += self._dial_pays() // 2
+                self._members[member].demand += max(self._dial_pays() // 2, 1)
 
     def hurry(self) -> None:
         """Has a standby dialled now, if there is none."""
@@ -155,7 +157,14 @@ class Nodes:
         return _PATIENCE_TIMES if time.monotonic() < self._patient_until else 1
 
     def _dial_pays(self) -> int:
+        return 1 if self._uses_all else self._one_pays()
+
+    def _one_pays(self) -> int:
         return _DIAL_PAYS_IN_CROWD // self._forward_cost() if self.crowded else _DIAL_PAYS
+
+    def _all_pay(self) -> int:
+        """A hash spreads tasks over the leaders, so the sum foretells each one's share better than its own count."""
+        return self._one_pays() * len(self._members)
 
     def _forward_cost(self) -> int:
         """A forward shares the packets of replication among 3 nodes, but not among 30."""
@@ -182,12 +191,14 @@ class Nodes:
 
         Routes come with each dial. So if an answer has named an unknown member, it also closes the newest link.
         """
+        self._uses_all &= self._requests >= self._all_pay() * _KEEP_PAYS_IN_CROWD // _DIAL_PAYS_IN_CROWD
         self._requests, self._busy = 0, self._busy and self._requests >= _KEEP_PAYS_IN_CROWD
         keep_pays = _KEEP_PAYS_IN_CROWD // self._forward_cost()
         for link in self.links()[1:]:
             node = self._up[link]
             unpaid = not link.used or (self.crowded and node.demand < keep_pays and not link.owes())
-            if unpaid and node.rack and (len(self._racks(without=link)) > 1 or not self._keeps_standby()):
+            is_spare = len(self._racks(without=link)) > 1 or not self._keeps_standby()
+            if unpaid and not self._uses_all and node.rack and is_spare:
                 link.close()
             link.used = False
         if self._stale and len(links := self.links()) > 1:
