@@ -65,12 +65,19 @@ func (x *exchange) keepAliveDuring(work func()) {
 	}
 }
 
+// Linux acknowledges a request in a packet of its own if no answer has left by about this time. It then does so at once for
+// the next request too, unless it is told otherwise. So a node that gets slow would send more packets, and get slower.
+const acknowledgedAfter = 35 * time.Millisecond
+
 // planKeepAlive needs x.mu, and is for a message that is about to leave. It returns how much later
 // than usual the next may come. That is nothing while an operation that has just arrived should be
 // answered promptly, so that its client would leave a dead node as soon as ever.
 func (x *exchange) planKeepAlive() (quiet time.Duration) {
 	now := uptime()
-	x.sentAt.Store(int64(now))
+	isFirst := time.Duration(x.sentAt.Swap(int64(now))) <= x.askedAt
+	if isFirst && now-x.askedAt >= acknowledgedAfter && x.conn != nil {
+		x.conn.DelayAcks()
+	}
 	if len(x.outstanding) == 0 {
 		x.setWaiting(false)
 		x.keepAliveAt.Store(0)
