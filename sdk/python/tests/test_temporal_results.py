@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import functools
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from datetime import timedelta
@@ -91,3 +92,13 @@ def test_a_pending_result_says_so_through_a_codec(ledger, task):
 
     results = asyncio.run(run_twice(task, check_in, activity_executor=ThreadPoolExecutor(1)))
     assert results == [[{"pending": "debit-1"}]] * 2
+
+
+def test_a_wrapped_tool_needs_the_steps_input(ledger, hotel):
+    @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
+    def book(grant, trip: str, name: str): ...
+
+    logged = functools.wraps(book)(lambda trip, name: book(trip, name))
+    with pytest.raises(TypeError, match="step_input"):
+        as_step(ledger, task=lambda trip: trip, step="book")(logged)
+    as_step(ledger, task=lambda trip: trip, step="book", step_input=lambda name: name)(logged)

@@ -21,8 +21,8 @@ from .._blocking import Attempt, Ledger
 from .._engine import Pulse, while_waiting
 from .._input import whole
 from .._model import Intent
-from .._one_call import OneCall, comparing, one_call_of
-from .._protect import arguments_of, from_arguments
+from .._one_call import OneCall, _plan_of, comparing, one_call_of
+from .._protect import arguments_of, from_arguments, plan_of
 from ..errors import (
     Conflict,
     Denied,
@@ -85,6 +85,11 @@ def as_step(
         signature, is_async = inspect.signature(function), inspect.iscoroutinefunction(function)
         if is_async != isinstance(ledger, AsyncLedger):
             raise TypeError(f"{function.__name__} needs {'an AsyncLedger' if is_async else 'a Ledger'}")
+        if step_input is None and plan_of(function) is not None and _plan_of(function) is None:
+            raise TypeError(
+                f"{function.__name__} wraps a protected tool, so a finished step cannot compare its call. "
+                "Put as_step directly above protect, or give it a step_input that says what the job is"
+            )
         task_of, step_of = from_arguments("task", task, signature), from_arguments("step", step, signature)
         round_of = from_arguments("round", round, signature)
         approval_of = from_arguments("approval", cast(Any, approval), signature)
