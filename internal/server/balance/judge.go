@@ -17,7 +17,7 @@ type Sample struct{ HeldUp, Of float64 }
 // What is held up beyond the bearable share is evidence, and each sample that stays below it takes some away. One sample
 // adds at most so much, so no single pause or burst of losses is proof. journal/sick-nodes.md has the measurements.
 var standards = [peers.Causes]struct{ bearable, most, proof float64 }{
-	peers.Processor: {bearable: 0.15, most: 50, proof: 200},
+	peers.Processor: {bearable: 0.1, most: 50, proof: 200},
 	// A call and its answer cross about four times, and each lost packet costs 200 ms. So this share decides a p99.
 	peers.Loss: {bearable: 0.002, most: 4, proof: 16},
 	// This finds a machine whose host or network keeps its packets waiting. Sound ones have such spells for seconds.

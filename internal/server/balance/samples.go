@@ -15,6 +15,8 @@ const (
 	slightWrite = 20 * time.Millisecond
 	// A pass that is this late is a stall, of which peers are told for stallIsNewsFor.
 	leastStall, stallIsNewsFor = 60 * time.Millisecond, 300 * time.Millisecond
+	// A longer pause is an outage, and says no more about the time that follows it.
+	longestPause = 500 * time.Millisecond
 	// A ping is slow if it takes this much longer than its link needs.
 	slightTrip = 10 * time.Millisecond
 	// What a rack's links have held up fades over this time.
@@ -32,6 +34,7 @@ type Delays struct {
 // Note takes the start of a pass, the time since the one before, by how much it missed its tick, and how long the log's
 // present write has been out.
 func (d *Delays) Note(uptime, since, late, writingFor time.Duration) {
+	since, late = min(since, longestPause), min(late, longestPause)
 	d.elapsed += since
 	if late > slightLateness {
 		d.late += late
