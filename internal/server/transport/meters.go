@@ -3,6 +3,7 @@ package transport
 import (
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -32,6 +33,9 @@ type meter struct {
 // meter returns a function that must be called when the connection has ended.
 func (t *Transport) meter(addr string, conn net.Conn) (end func()) {
 	m := &meter{conn: conn, last: t.limits.count(conn)}
+	if os.Getenv("RTO") == "always" {
+		resendSooner(conn, 20*time.Millisecond)
+	}
 	t.metering.Do(func() { go t.readMeters() })
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -99,6 +103,11 @@ func (t *Transport) readMetersOf(addr string, meters []*meter) *wire.Packets {
 			t.mu.Unlock()
 		}
 		m.last = now
+	}
+	if sum.Lost > 0 && os.Getenv("RTO") == "reactive" {
+		for _, m := range meters {
+			resendSooner(m.conn, 20*time.Millisecond)
+		}
 	}
 	return sum
 }
