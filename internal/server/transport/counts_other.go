@@ -2,6 +2,11 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 func countTCP(net.Conn) tcpCounts { return tcpCounts{} }
+
+func resendSooner(net.Conn, time.Duration) {}

@@ -3,7 +3,6 @@ package transport
 import (
 	"maps"
 	"net"
-	"os"
 	"slices"
 	"time"
 
@@ -15,6 +14,9 @@ const (
 	SentEvery = 50 * time.Millisecond
 	// A connection to a near peer that has sent nothing since its last reading is left out of this many.
 	idleReadings = 9
+	// With the system's 200 ms, a link that loses a tenth of its packets stands still. It would then carry neither
+	// the evidence of that, nor a hand-over.
+	resendNearAfter = 20 * time.Millisecond
 )
 
 // tcpCounts is what the system has counted on a connection. It is all zero where the system does not say.
@@ -33,8 +35,8 @@ type meter struct {
 // meter returns a function that must be called when the connection has ended.
 func (t *Transport) meter(addr string, conn net.Conn) (end func()) {
 	m := &meter{conn: conn, last: t.limits.count(conn)}
-	if os.Getenv("RTO") == "always" {
-		resendSooner(conn, 20*time.Millisecond)
+	if m.last.leastRoundTrip < t.limits.far {
+		resendSooner(conn, resendNearAfter)
 	}
 	t.metering.Do(func() { go t.readMeters() })
 	t.mu.Lock()
@@ -103,11 +105,6 @@ func (t *Transport) readMetersOf(addr string, meters []*meter) *wire.Packets {
 			t.mu.Unlock()
 		}
 		m.last = now
-	}
-	if sum.Lost > 0 && os.Getenv("RTO") == "reactive" {
-		for _, m := range meters {
-			resendSooner(m.conn, 20*time.Millisecond)
-		}
 	}
 	return sum
 }
