@@ -159,13 +159,23 @@ func (j *Judge) ReturnGap(now time.Duration, groups int) time.Duration {
 	return gap
 }
 
+// seemsSick tells a peer that rests for its health from one that is only a little behind, as all are in a surge.
+func seemsSick(other peers.Health) bool {
+	for cause, share := range other.HeldUp {
+		if other.Load == peers.RestingLoad && share.Ratio() > standards[cause].bearable {
+			return true
+		}
+	}
+	return false
+}
+
 // Verdict names the neighbours that should take all that they can from a sick node.
 func (j *Judge) Verdict(all []*peers.Peer) Verdict {
 	verdict := Verdict{healthier: map[uint64]bool{}}
 	for _, p := range all {
 		// One that has shed work is no gain over a slow disk. Its shares say whether it is short of CPU itself.
 		other := p.Status()
-		unfit := other.Silent || other.Unsteady || other.Load == peers.RestingLoad || other.Strained && !j.SlowsForwards()
+		unfit := other.Silent || other.Unsteady || seemsSick(other.Health) || other.Strained && !j.SlowsForwards()
 		if j.Sick() && p.Neighbour && !unfit && other.WriteTime <= slowestSuccessor {
 			verdict.healthier[p.ID] = true
 		}

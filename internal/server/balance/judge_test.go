@@ -66,6 +66,17 @@ func TestANodeIsSickOnlyBesideNeighboursThatAreWell(t *testing.T) {
 	}
 }
 
+func TestAPeerThatIsOnlyBehindTakesLeadershipsAndASickOneDoesNot(t *testing.T) {
+	behind := peers.Health{Load: peers.RestingLoad}
+	lossy := behind
+	lossy.HeldUp[peers.Loss] = peers.ShareOf(0.02)
+	c := newCourt(behind, lossy)
+	c.suffer(peers.Processor, throttled, time.Second)
+	if verdict := c.Verdict(c.table.All()); !verdict.Healthier(other) || verdict.Healthier(other+1) {
+		t.Errorf("it hands over to %v", verdict.healthier)
+	}
+}
+
 func TestANodeThatFallsSickAgainStaysAwayLonger(t *testing.T) {
 	c := newCourt(peers.Health{}, peers.Health{})
 	first := c.suffer(peers.Processor, throttled, time.Second)
