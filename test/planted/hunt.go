@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// coresPerHunt is small since most bugs fail one of the first seeds, and a hunt ends the seeds that it has begun.
-const coresPerHunt = 4
+// Most bugs fail one of the first seeds, and a hunt ends all the seeds that it has begun. So it takes every core only after those.
+const coresPerHunt, firstSeeds = 4, 200
 
 var failedSeed = regexp.MustCompile(`(?m)^seed (\d+) fails ([^:]+):`)
 
@@ -74,7 +74,10 @@ func (s seeds) catch(f field, chosen []bug) error {
 
 // report prints what becomes of a bug, and returns the seed that catches it.
 func (s seeds) report(simulator string, b bug) (uint64, error) {
-	seed, check, err := s.hunt(simulator, b, coresPerHunt)
+	seed, check, err := seeds{s.first, min(s.most, firstSeeds)}.hunt(simulator, b, coresPerHunt)
+	if err == nil && check == "" && s.most > firstSeeds {
+		seed, check, err = seeds{s.first + firstSeeds, s.most - firstSeeds}.hunt(simulator, b, runtime.GOMAXPROCS(0))
+	}
 	switch {
 	case err != nil:
 		fmt.Printf("BROKEN  %-58s %v\n", b.name, err)
