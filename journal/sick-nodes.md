@@ -1,3 +1,63 @@
 # One judge of a node's health
 
-It replaces the detectors of [slow-nodes.md](slow-nodes.md). The manual's [section](../docs/recovery.md#a-sick-node) has the rules.
+## The problem
+
+A silent node cost new work a p99 of 28 to 38 ms over 30 s. A node that was only sick cost far more, for as long as it was sick. These are single runs of 0.8.0 on three nodes of one core, at 2,000 or 3,000 effects a second.
+
+| One node | p99, ms | Why nothing helped |
+| --- | --: | --- |
+| Loses 1%, 2% or 10% of its packets | 178, 426, 2,245 | Loss was counted only for [far peers](lossy-links.md), and only from 4%. |
+| Has a disk that stalls for 250 ms in every 2 s | 305 | A commit waited for its leader's disk. |
+| Has 30% of a core | 139 to 184 | It handed over after 3 to 8 s, and took all its leaderships back after 14. Its clients never left. |
+| Shares its core with three busy loops | 79 | Its writes were quick on average. |
+
+The [two detectors](slow-nodes.md) of that release compared mean write times, and looked for two long stalls in a row. They also fired when they should not have. On thirty noisy machines, about 50 of 120 leaders
+moved in a calm minute, for writes of 10 to 15 ms. On 100 machines, one whose host had stolen 1.5 cores never handed over.
+
+## Where the slow requests' time went
+
+- **Loss.** The waits cluster at 200 ms, which is TCP's least timeout. A worker's connection carries too few packets for the next one to reveal a loss. So moving leaders is not enough: the workers must leave the node too.
+- **A quota.** The control loop stood still for 55 to 80 ms of every 100. As a mere follower it still did for 35 to 55, so a call that it only forwarded waited as well.
+- **Stolen CPU.** On 100 machines, the three worst had 12% to 27% of their UDP round trips over 12 ms, against 1% to 6% for the rest. A timer on them was hardly late, at 0.5 to 6 ms in a typical second.
+  Their packets waited, and their loops did not.
+
+## What was built
+
+`balance.Judge` hears four samples every 100 ms. Each is the share of the node's work that one cause has held up: the control loop's lateness, lost packets, slow pings and slow writes.
+What exceeds a bearable share adds to a sum, and each better sample takes some off. One sample adds only so much, so no single pause or burst is proof. The [manual](../docs/recovery.md#a-sick-node) has the limits.
+
+- **The neighbours set the bar.** Nodes put their shares on every envelope, and the bearable share rises by twice the neighbours' median. A silent neighbour counts as the worst, so the two survivors of a rack loss never judge each other.
+- **Both ends count a link's packets,** and tell each other with their pings, since a full receive queue shows only at the sender. The rack with the most trouble is left out, so a node is not blamed for its peer.
+- **The node ends its clients' streams.** That needs no new field: a client goes on through its other connections, and learns the new leaders from their answers. In the runs below no write went through the sick node afterwards.
+  The Go SDK no longer prefers such a node when it dials again.
+- **Leaderships return one at a time,** over about 4 s, and twice as slowly after a sickness. Half the evidence is then proof.
+- **A near link sends a lost packet again after 20 ms,** where Linux allows it.
+
+The disk needed no detector. Leaders now [commit without it](without-the-leaders-disk.md).
+
+## Wrong guesses, and what was tried
+
+**That the node could see its own starvation.** The first judge had no round trips. The samples from 100 machines showed that it would have missed all three starved ones. Summed as the judge does, their slow round trips
+came to 19, 19 and 31 s, and those of the other 97 machines to at most 5.1. The limit is 4 s, so one of those 97 would have been found sick once in five minutes. On thirty machines, the first judge's other three sums stayed under a tenth of their limits.
+
+**That more loss is quicker to find.** A loss of 1% was found in 0.6 s, and one of 10% in 1.2 to 1.5 s. At 10% a connection mostly stands in a timeout, so there are few packets to count, and a hand-over cannot cross it either.
+
+| At a loss of 10% and 2,000 effects/s | Found after, s | p99 of the first second | p99 of 30 s |
+| --- | --- | --- | --- |
+| The system's timeout | 1.2 | 1,090 | 261 |
+| 20 ms, once a link has lost a packet | 0.8, 0.8 | 815, not noted | 56, 43 |
+| **20 ms from the start** | 0.4, 0.4 | 291, 281 | 29, 29 |
+
+Both are in commit 2b036d12. The option is not set for clients' connections: a client delays its acknowledgements by 40 ms, so most answers would be sent twice.
+
+**That any healthy peer will do as a successor.** When only one link was working at that moment, all four leaderships went to one peer, which then had a p99 of 70 to 100 ms. The next in turn now asks for its place, as after a failover.
+
+**That a peer which wants no leaderships should get none.** In a surge every follower is a little behind, and says so. [RD1](bugs/RD1-starved-leader-in-a-surge.md) had met that before. A peer is now passed over only if its shares show why it rests.
+
+| Not built | Why |
+| --- | --- |
+| Shun a lossy near link, as far ones are | The node would stop being a replica, for a loss of 1%. |
+| Judge by callers' p99 at each node | A node cannot see the time that a call spends in a socket or a timeout, which is nearly all of it. And a hot task would look like sickness. |
+| One-way delays from the time on each envelope | There would be a thousand times as many samples, but a clock's step or drift would pass for sickness. |
+| SDKs send a late request again through their standby | It takes three SDKs, and adds load when a cluster is slow everywhere. |
+| The sick node refuses clients | One that knows only this address would be shut out. |
