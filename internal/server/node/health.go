@@ -81,7 +81,7 @@ func (n *control) tickHealth() {
 func (n *control) warnOfSickness(away time.Duration) {
 	for cause, share := range n.judge.HeldUp() {
 		if cause := peers.Cause(cause); n.judge.SickOf(cause) {
-			n.Log.Warn("this node is sick, and hands its leaderships over", "cause", cause, "held_up", share.Ratio(), "for_at_least", away)
+			n.Log.Warn("this node is sick, and hands its leaderships over", "cause", cause.String(), "held_up", share.Ratio(), "for_at_least", away)
 		}
 	}
 }
