@@ -30,7 +30,9 @@ const (
 	// The bearable share rises by this many times what the node's neighbours bear. Among noisy or overloaded
 	// machines, the leaders would do no better elsewhere.
 	timesTheUsual = 2
-	// A node tells them the greater of its shares over these two times.
+	// A sample counts as at least this large, so that evidence also fades while there are no packets.
+	leastSample = 25
+	// A node tells its neighbours the greater of its shares over these two times.
 	lately, usually = 500 * time.Millisecond, 30 * time.Second
 
 	// A node that is short of CPU may look well once it leads nothing. So it stays away four times as
@@ -77,7 +79,7 @@ func (j *Judge) Hear(now time.Duration, samples [peers.Causes]Sample, all []*pee
 		if j.onTrial(now) {
 			proof /= 2
 		}
-		s.evidence = min(max(s.evidence+min(sample.HeldUp-bearable*sample.Of, standard.most), 0), standard.proof)
+		s.evidence = min(max(s.evidence+min(sample.HeldUp-bearable*max(sample.Of, leastSample), standard.most), 0), standard.proof)
 		s.proven = s.evidence >= proof || s.proven && s.evidence > 0
 	}
 	if !j.Sick() {

@@ -50,6 +50,14 @@ func TestNoSinglePauseOrBurstIsProof(t *testing.T) {
 	}
 }
 
+func TestAVerdictLapsesWithNoPacketsToJudgeBy(t *testing.T) {
+	c := newCourt(peers.Health{}, peers.Health{})
+	c.suffer(peers.Loss, Sample{5, 500}, time.Second)
+	if c.suffer(peers.Loss, Sample{}, 40*time.Second); c.Sick() {
+		t.Error("an idle node, or one with a single peer left, stays sick")
+	}
+}
+
 func TestANodeIsSickOnlyBesideNeighboursThatAreWell(t *testing.T) {
 	noisy := peers.Health{HeldUp: [peers.Causes]peers.Share{peers.Processor: peers.ShareOf(0.3)}}
 	for third, want := range map[peers.Health]bool{{}: true, {Strained: true}: true, noisy: false} {
