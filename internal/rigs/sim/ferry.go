@@ -68,7 +68,7 @@ func (f *ferry) work(a *actor) {
 // cross retries its step until that has finished, and must then have one ticket. It renews nothing.
 func (f *ferry) cross(a *actor, task string) {
 	for {
-		began := a.doInCrowd(&v1.BeginRequest{Task: task, Step: "cross", AttemptId: a.unique("a"), LeaseMs: 30_000, Takeover: true}).GetBegin()
+		began := a.doInCrowd(&v1.BeginRequest{Task: task, Step: "cross", AttemptId: a.unique("a"), LeaseMs: 30_000, Takeover: true, Backlog: a.chance(0.2)}).GetBegin()
 		if began.GetDone() {
 			break
 		}
