@@ -46,8 +46,9 @@ class Machine:
             for at, what in (line.split(" ", 1) for line in read(folder / "events").splitlines())
         ]
         self.reports: dict[str, Json] = {
-            path.name.split(".")[0].removeprefix("load-"): json.loads(read(path))
+            path.name.split(".")[0].removeprefix("load-"): json.loads(text)
             for path in folder.glob("load-*.json*")
+            if (text := read(path))
         }
         self.workloads: dict[str, Json] = {path.stem: json.loads(read(path)) for path in folder.glob("*.workload")}
         self.floors = {path.stem: [line.split() for line in read(path).splitlines()] for path in folder.glob("*.floor")}

@@ -205,7 +205,7 @@ class Run:
     def dials(self, name: str, settled: float) -> None:
         for m in self.machines:
             for launched, what in m.events:
-                if what.startswith(f"start load-{name}."):
+                if what.startswith(f"start load-{name}.") and name in m.reports:
                     files = [
                         (at, n)
                         for at, n in m.series(what.removeprefix("start ") + "/files")
@@ -279,6 +279,8 @@ class Run:
             self.moves("Return", back, end)
         self.dials(name, freezes[0] if freezes else end)
         self.verdict(name, reports)
+        if unfinished := [m.name for m in self.machines if name in m.workloads and name not in m.reports]:
+            print("- FAILED: these generators left no report, so their trips were not audited:", *unfinished)
         columns = [Window(self.machines, reports, span).rows() for span in spans.values()]
         table([name, *spans], ([row, *(column[row] for column in columns)] for row in columns[0]))
 
