@@ -153,3 +153,28 @@ Workers took 80 s to dial 90% of their sockets. Renewals were the commonest call
 
 A frozen node's kernel still acknowledges packets. What happens when a rack's packets vanish? What of a loss at four times the peak, or of 40,000 workers that reconnect at once?
 And does one of 30 gain on ten of 3 once the tunnel has a further core? Each needs more than 32 cores. We use 30 machines of four cores, and 20 generators.
+
+### At 1662595f
+
+These hosts were noisy. They withheld 0.3 to 0.5 of a core from the median machine and over 2 from the worst, so the figures cannot be compared with those above. One run of each.
+No audit found a violation, and no healthy attempt was fenced. In the run with the cut, our script's time limit ended two of the 20 generators before their audits, each with one retry still live.
+
+| Effects/s offered | Ten of 3 | One of 30 | The floor on 30 |
+| --: | --- | --- | --- |
+| 18,000 | 28, 143 | 39, 175 | |
+| 45,000 | 37, 191 | 58, 287 | 36, 175 |
+| 67,500 | 44, 319 | 90, 532 | |
+| 90,000 | 56, 332 | 155, 639; carried 87,000 | 44, 334 |
+| 126,000 | 97, 496; carried 124,000 | 261, 1,262; carried 115,000 | |
+
+I expected a further core for the tunnel to close the gap between the medians. It did not.
+
+| The fleet on 30 nodes; the floor had 21, 99 | Before: p50, p99 | After | New leaders: half, the last | Orphans: half, 99% |
+| --- | --- | --- | --- | --- |
+| Four nodes' packets vanish | 34, 169 | 45, 465 | Probes had answers within 0.49 s | 9.5 s, 12.4 s |
+| Four times the peak: 165,000 live attempts, 20,234 orphans, four nodes frozen | 58, 416 | 110, 692 | 0.18 s, 0.42 s | 8.7 s, 12.0 s |
+
+- **One starved node delays every orphan.** When handshakes queue at one node, leases are prolonged in the whole cluster. That happened just before both losses, and the median orphan waited 2 to 3 s longer than its usual 6.4 s.
+- **The p99 after the cut was one machine's,** whose round trips took 15 to 25 ms for those 30 s.
+- Workers now have their leaders' connections after 23 s, where they took 80. Forwards in calm fell from 19,700 messages a second to 7,500. Renewals are as many calls as all writes.
+- **40,000 workers never connected.** The nodes were nearly idle, and the fault was [the generator's](fleet-generator.md). So the question of their reconnecting is still open.

@@ -12,7 +12,7 @@ const tlsHandshake = 0x16
 // their own processor. Here a thousand new ones would take every core from those that are working.
 // A connection holds a place only while it computes, never while it waits for the node.
 //
-// Only one hello at a time queues for a place. Otherwise no handshake would end until all had begun.
+// A hello goes out only when a place is free, and only one at a time queues for that. Otherwise no handshake would end until all had begun.
 type Handshakes struct{ places, hellos chan struct{} }
 
 // NewHandshakes allows this many at once.
@@ -23,19 +23,16 @@ func NewHandshakes(atOnce int) Handshakes {
 // Computing is how many places are held.
 func (h Handshakes) Computing() int { return len(h.places) }
 
-// Limit returns a new connection that holds a place, with which to compute its hello.
+// Limit does not wait: the SDK would take a slow dial for a silent node, and dial others.
 func (h Handshakes) Limit(c net.Conn) net.Conn {
-	s := &shaking{Conn: c, places: h.places}
+	s := &shaking{Conn: c, Handshakes: h}
 	s.writesLeft.Store(2) // The hello, and the answer to the node's.
-	h.hellos <- struct{}{}
-	s.take()
-	<-h.hellos
 	return s
 }
 
 type shaking struct {
 	net.Conn
-	places     chan struct{}
+	Handshakes
 	writesLeft atomic.Int32
 	holding    atomic.Bool
 }
@@ -63,6 +60,9 @@ func (s *shaking) Read(p []byte) (int, error) {
 func (s *shaking) Write(p []byte) (int, error) {
 	if left := s.writesLeft.Load(); left == 2 && len(p) > 0 && p[0] == tlsHandshake {
 		s.writesLeft.Store(1)
+		s.hellos <- struct{}{}
+		s.take()
+		<-s.hellos
 	} else if left > 0 {
 		s.writesLeft.Store(0)
 	}

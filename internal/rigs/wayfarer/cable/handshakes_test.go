@@ -2,7 +2,9 @@ package cable_test
 
 import (
 	"net"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"intentledger/internal/rigs/wayfarer/cable"
 )
@@ -32,7 +34,7 @@ func TestAPlaceIsHeldOnlyWhileAHandshakeComputes(t *testing.T) {
 	node := answering{whileWaiting: func() { held("while it waits for the node", 0) }}
 	for first, afterAnswer := range map[byte]int{0x16: 1, 'P': 0} {
 		c := places.Limit(node)
-		held("before the first write", 1)
+		held("before the first write", 0)
 		_, _ = c.Write([]byte{first})
 		held("after it", 0)
 		for range 2 {
@@ -43,6 +45,33 @@ func TestAPlaceIsHeldOnlyWhileAHandshakeComputes(t *testing.T) {
 		_, _ = c.Read(make([]byte, 1))
 		held("after the handshake", 0)
 	}
-	_ = places.Limit(node).Close()
+	_ = computing(places.Limit(node)).Close()
 	held("after a close", 0)
+}
+
+// computing takes a connection as far as the node's answer to its hello.
+func computing(c net.Conn) net.Conn {
+	_, _ = c.Write([]byte{0x16})
+	_, _ = c.Read(make([]byte, 1))
+	return c
+}
+
+func TestAHelloWaitsForAPlaceAndADialDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		places, node := cable.NewHandshakes(1), answering{whileWaiting: func() {}}
+		first := computing(places.Limit(node))
+		second := places.Limit(node)
+		var sent atomic.Bool
+		go func() {
+			_, _ = second.Write([]byte{0x16})
+			sent.Store(true)
+		}()
+		if synctest.Wait(); sent.Load() {
+			t.Error("the hello went out while the only place was held")
+		}
+		_ = first.Close()
+		if synctest.Wait(); !sent.Load() {
+			t.Error("the hello did not go out once the place was free")
+		}
+	})
 }
