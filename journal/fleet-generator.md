@@ -22,7 +22,7 @@ The changes were made together, so their own gains are not known.
 - **Handshakes.** Three compute at once. The first version had one queue, so a thousand hellos would all go before any handshake could end. A
   plain test of 500 new clients showed that shape: the median connected after 450 ms, and the last after 454. Hellos now queue one at a time.
   That queue was in the dial, until the SDK began to try another node when a dial took 10 ms. Then 2,000 workers of one generator made 240 dials a second, of which 30 lasted, and had not all connected after 30 s.
-  The queue is now at the hello's write, so computing a hello is no longer bounded.
+  The queue is now at the hello's write, so computing a hello is no longer bounded. Here, 3,000 workers of one process now connect to nine nodes in 4 s, where they took 16 and 25.
 - **Cores.** The generator uses a frozen node's, from a second after the pause.
 - **Chore workers.** With `chore_workers` every worker parks polls, as in production. One separate client had hidden that cost.
 

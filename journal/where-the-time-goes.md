@@ -178,3 +178,7 @@ I expected a further core for the tunnel to close the gap between the medians. I
 - **The p99 after the cut was one machine's,** whose round trips took 15 to 25 ms for those 30 s.
 - Workers now have their leaders' connections after 23 s, where they took 80. Forwards in calm fell from 19,700 messages a second to 7,500. Renewals are as many calls as all writes.
 - **40,000 workers never connected.** The nodes were nearly idle, and the fault was [the generator's](fleet-generator.md). So the question of their reconnecting is still open.
+
+## The question for the last run on thirty
+
+Do the goals for thirty nodes hold, with both arrangements run three times in turn, and with five calm minutes before the loss? And can 40,000 workers reconnect? The machines are as at first, with five cores for each generator.
