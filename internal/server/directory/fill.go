@@ -17,7 +17,10 @@ func (p *planner) fill() {
 	}
 	for _, id := range p.usable {
 		for p.load[id] < mean {
-			group, old := p.nearestSurplus(id, mean, held)
+			group, old := p.formerPlace(id, mean)
+			if group == 0 {
+				group, old = p.nearestSurplus(id, mean, held)
+			}
 			if group == 0 {
 				break
 			}
@@ -28,6 +31,28 @@ func (p *planner) fill() {
 			p.move(group, old, id)
 		}
 	}
+}
+
+// formerPlace finds a partition that a founder began with, and the member that has its place there. So a
+// rack that returns makes the first small sets of peers again, which share their packets. It returns 0 if there is none.
+func (p *planner) formerPlace(id uint64, mean int) (group int, old uint64) {
+	if founders := len(p.d.Founders); id > uint64(founders) || founders < len(p.targets[Group]) {
+		return 0, 0
+	}
+	if p.first == nil {
+		p.first = First(p.d).Placements
+	}
+	for group, first := range p.first {
+		if !slices.Contains(first.Target, id) {
+			continue
+		}
+		for _, from := range p.targets[group] {
+			if !slices.Contains(first.Target, from) && p.mayReplace(group, from, id, mean) {
+				return group, from
+			}
+		}
+	}
+	return 0, 0
 }
 
 // nearestSurplus finds the first of the partitions that would bring a node the fewest new
@@ -51,29 +76,31 @@ func (p *planner) nearestSurplus(id uint64, mean int, held [][]int) (best int, o
 	return best, old
 }
 
-// surplus finds a member above the mean that a node could replace in a partition, and share its
-// rack with no other replica, and its site with no more. It returns 0 if there is none.
+// surplus finds the member of a partition that a node may replace, and have the fewest new peers. It returns 0 if there is none.
 func (p *planner) surplus(group int, id uint64, mean int) (old uint64, fewest int) {
-	if group == 0 || p.busy[group] {
-		return 0, 0
-	}
 	for _, from := range slices.Backward(p.targets[group]) {
-		if p.load[from] <= mean {
+		if !p.mayReplace(group, from, id, mean) {
 			continue
 		}
-		var room [4]uint64
-		rest, fits := room[:0], true
-		for _, other := range p.targets[group] {
-			if other != from {
-				rest, fits = append(rest, other), fits && p.rack[other] != p.rack[id] && usable(p.member(other))
-			}
-		}
-		if !fits || p.closeness(id, rest) > p.closeness(from, rest) {
-			continue
-		}
-		if strangers := p.strangers(id, rest); old == 0 || strangers < fewest {
+		if strangers := p.strangers(id, p.without(group, from)); old == 0 || strangers < fewest {
 			old, fewest = from, strangers
 		}
 	}
 	return old, fewest
+}
+
+// mayReplace reports whether a member of a partition is above the mean, and a node in its place would share its
+// rack with no other replica, and its site with no more.
+func (p *planner) mayReplace(group int, from, id uint64, mean int) bool {
+	if group == 0 || p.busy[group] || p.load[from] <= mean {
+		return false
+	}
+	var room [4]uint64
+	rest, fits := room[:0], true
+	for _, other := range p.targets[group] {
+		if other != from {
+			rest, fits = append(rest, other), fits && p.rack[other] != p.rack[id] && usable(p.member(other))
+		}
+	}
+	return fits && p.closeness(id, rest) <= p.closeness(from, rest)
 }

@@ -31,10 +31,11 @@ type planner struct {
 	peers      []map[uint64]int
 	rack, site []int // numbered, since the inner loops compare them
 	siteRank   []int
-	usable     []uint64 // may be given replicas
-	perRack    []uint64 // one usable node of each rack
-	starts     int      // the moves that this round may still start
-	filling    bool     // a node below the mean is on its way up
+	usable     []uint64          // may be given replicas
+	perRack    []uint64          // one usable node of each rack
+	starts     int               // the moves that this round may still start
+	first      []*wire.Placement // as init made them, once that is needed
+	filling    bool              // a node below the mean is on its way up
 }
 
 // Plan returns the next targets to set, most urgent first: replicas leave nodes that are

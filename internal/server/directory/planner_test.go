@@ -36,7 +36,6 @@ func converge(t *testing.T, d *wire.Directory) (moved int) {
 		before := d.CloneVT()
 		moved += carryOut(d, targets)
 		d.Version++
-		d.Founders = nil
 		if !Patch(before, Diff(before, d)).EqualVT(d) {
 			t.Fatal("a delta does not lead to the new version")
 		}
@@ -121,6 +120,32 @@ func TestARackThatReturnsTakesBackOnlyItsShare(t *testing.T) {
 		t.Errorf("%d replicas left the rack, and %d moved when it returned", moved[0], moved[1])
 	}
 	wantInOrder(t, d, 16)
+}
+
+func TestFoundersThatReturnHaveTheirFirstPeersAgain(t *testing.T) {
+	for _, c := range []struct{ nodes, racks int }{{30, 10}, {30, 8}, {300, 8}} {
+		d := create(c.nodes, c.racks, 3)
+		d.Founders = make([]uint64, c.nodes)
+		for _, lost := range []bool{true, false} {
+			for _, m := range d.Members {
+				m.Lost = lost && m.Rack == "r1"
+			}
+			converge(t, d)
+		}
+		wantInOrder(t, d, 4) // The directory's own group does not move back.
+	}
+}
+
+func TestThreeNodesGrowToThirtyWithALeaderOnEach(t *testing.T) {
+	for _, c := range []struct{ racks, atOnce int }{{3, 1}, {3, 27}, {10, 3}, {30, 27}} {
+		d := Create("c", []*v1.Member{member(0, c.racks), member(1, c.racks), member(2, c.racks)}, 30, 3)
+		for i := 3; i < 30; i++ {
+			if join(d, member(i, c.racks)); (i-2)%c.atOnce == 0 {
+				converge(t, d)
+			}
+		}
+		wantInOrder(t, d, 8)
+	}
 }
 
 func TestGrowingAndShrinking(t *testing.T) {
