@@ -53,6 +53,7 @@ func TestAWorkerThatAsksEnoughOfAllLeadersDialsEachAtOnceAndKeepsIt(t *testing.T
 	nodes[0].routes.Load().Crowded = true
 	c := connectTo(t, client.Options{Addrs: addrsOf(nodes), Silence: time.Minute})
 	home := servedAt(t, c, "first")
+	client.Sweep(c) // That request's leader would be dialled too.
 	askHome := func(requests int) {
 		for range requests {
 			servedAt(t, c, taskIn(nodes, home))
