@@ -209,7 +209,7 @@ func (p *planner) repair(stalled map[uint32]Stall) {
 		if i < 0 && !p.busy[group] {
 			i = slices.IndexFunc(target, func(id uint64) bool { return !usable(p.member(id)) })
 		}
-		if i < 0 || !p.busy[group] && p.mostAreLost(target) {
+		if i < 0 || p.starts <= 0 || !p.busy[group] && p.mostAreLost(target) {
 			continue
 		}
 		// With too few racks left this crowds one, which is still safer than a missing replica.
@@ -235,7 +235,7 @@ func (p *planner) mostAreLost(ids []uint64) bool {
 }
 
 func (p *planner) balance() {
-	if len(p.usable) == 0 {
+	if len(p.usable) == 0 || p.starts <= 0 {
 		return
 	}
 	least := p.load[slices.MinFunc(p.usable, func(a, b uint64) int { return cmp.Compare(p.load[a], p.load[b]) })]
