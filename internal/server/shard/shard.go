@@ -124,6 +124,7 @@ func (s *Shard) Flush() (more bool) {
 func (s *Shard) tick() {
 	s.tickDoze()
 	s.tickLinks()
+	s.tickGathered()
 	s.tickLoad()
 	s.tickScheduler()
 	s.tickReplicas()
