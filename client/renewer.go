@@ -151,9 +151,6 @@ func (r *renewer) visit(due []*Attempt, now time.Duration) {
 			a.lease.tries, next = 0, now+left
 		} else if !a.halted.Load() {
 			k := lot{renewalLink(routes.find(a.ref.Task), a.lease.tries), a.finishing.Load() > 0}
-			if links := r.core.cluster.links(); a.lease.tries == 0 && len(routes.members) > 6 && len(links) > 0 && links[0].inUse() {
-				k.link = links[0]
-			}
 			if k.link == nil {
 				next = now
 			} else if batches[k] = append(batches[k], a); len(batches[k]) == renewBatch {

@@ -20,20 +20,18 @@ const numberedStartsLevel = 2
 
 // links is a shard's traffic with other nodes. Each pass sends a peer one envelope, or a few.
 type links struct {
-	linkByID   map[uint64]*link
-	allLinks   []*link           // in a fixed order
-	pulls      bulk.Line[uint32] // of groups; see MayPull
-	toSend     []*link
-	gatherBeat int64    // the last in which gathered envelopes were sent
-	callsAt    sync.Map // each link's, by member. All shards use the control shard's.
+	linkByID map[uint64]*link
+	allLinks []*link           // in a fixed order
+	pulls    bulk.Line[uint32] // of groups; see MayPull
+	toSend   []*link
+	callsAt  sync.Map // each link's, by member. All shards use the control shard's.
 }
 
 type link struct {
 	*peers.Peer
 
 	out      *wire.Envelope
-	outBytes int  // of its messages, forwards and answers
-	gathers  bool // out holds only what may wait for the next beat
+	outBytes int // of its messages, forwards and answers
 
 	answerDebt   time.Duration        // when the large answers sent to it will have been paid for
 	callsAt      *atomic.Int64        // the uptime at which calls last passed between it and any shard, or 0
@@ -67,35 +65,10 @@ func (s *Shard) envelope(l *link) *wire.Envelope {
 		s.send(l)
 	}
 	if l.out == nil {
-		l.out, l.gathers = wire.NewEnvelope(), true
-	}
-	if l.gathers {
-		l.gathers, s.toSend = false, append(s.toSend, l)
+		l.out = wire.NewEnvelope()
+		s.toSend = append(s.toSend, l)
 	}
 	return l.out
-}
-
-// gatherFor is the beat on which a home passes renewals on. It goes by the agreed time, so that a node's
-// peers wake it once, and one acknowledgement covers their renewals and their answers.
-const gatherFor = 200 * time.Millisecond
-
-// gathering is envelope for what may wait until the next beat, unless something else goes sooner.
-func (s *Shard) gathering(l *link) *wire.Envelope {
-	if l.out == nil {
-		l.out, l.gathers = wire.NewEnvelope(), true
-	}
-	return l.out
-}
-
-func (s *Shard) tickGathered() {
-	if beat := s.unixMs / gatherFor.Milliseconds(); beat != s.gatherBeat {
-		s.gatherBeat = beat
-		for _, l := range s.allLinks {
-			if l.out != nil {
-				s.envelope(l)
-			}
-		}
-	}
 }
 
 func (s *Shard) sendMessage(to *link, m *wire.GroupMessage) {

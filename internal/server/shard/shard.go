@@ -124,7 +124,6 @@ func (s *Shard) Flush() (more bool) {
 func (s *Shard) tick() {
 	s.tickDoze()
 	s.tickLinks()
-	s.tickGathered()
 	s.tickLoad()
 	s.tickScheduler()
 	s.tickReplicas()
