@@ -24,7 +24,7 @@ func Create(cluster string, members []*v1.Member, partitions, replicas int) *wir
 		m.Id = uint64(i) + 1
 	}
 	if partitions == 0 {
-		partitions = min(max(partitionsPerNode*len(members), 30), MaxPartitions)
+		partitions = min(partitionsPerNode*len(members), MaxPartitions)
 	}
 	ring := interleave(members)
 	d := &wire.Directory{Cluster: cluster, Version: 1, Members: members}
