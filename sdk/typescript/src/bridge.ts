@@ -30,7 +30,7 @@ export interface SendOptions {
 }
 
 /** As much of a Bridge as an attempt uses. */
-export type Channel = Pick<Bridge, "send" | "codec" | "closed" | "probe" | "newLease" | "dropLease" | "confirmLease" | "catchUp">;
+export type Channel = Pick<Bridge, "send" | "codec" | "closed" | "probe" | "newLease" | "dropLease" | "confirmLease" | "catchUp"> & Partial<Pick<Bridge, "flush">>;
 
 /** The caller's side of the network thread. It keeps the process alive only while someone waits. */
 export class Bridge {
@@ -92,6 +92,11 @@ export class Bridge {
 
   async connect(signal?: Signal): Promise<void> {
     await this.#ask({ kind: "connect", id: ++this.#lastId }, { signal });
+  }
+
+  /** Waits until the requests so far have been written to their connections, if they have any. */
+  async flush(): Promise<void> {
+    await this.#ask({ kind: "flush", id: ++this.#lastId }, {});
   }
 
   /** Records an effect that was made unprotected, in the background. It returns the verdict. */
@@ -204,7 +209,7 @@ export class Bridge {
 
 /** Throws unless the reply has an answer. */
 function answered(reply: Reply, { signal }: SendOptions): Reply {
-  if ((reply.result ?? reply.freshMs ?? reply.verdict ?? reply.answer ?? reply.connected) !== undefined) return reply;
+  if ((reply.result ?? reply.freshMs ?? reply.verdict ?? reply.answer ?? reply.done) !== undefined) return reply;
   // A caller whose time ran out during an outage is better told of the outage.
   if (signal?.aborted && !(reply.failure && isTimeout(signal.reason))) throw signal.reason;
   throw new LedgerError(reply.failure?.code ?? "internal", reply.failure?.message ?? "no answer", signal?.aborted ? { cause: signal.reason } : {});

@@ -8,7 +8,7 @@ import { integer } from "./inputs.js";
 import type { Flight, Life } from "./life.js";
 import { needsIn, type Shown, totalOf } from "./needs.js";
 import type { ProviderKind } from "./provider.js";
-import { abortable, GRACE_MS, ignore, onAbort, Stop, within } from "./signals.js";
+import { abortable, GRACE_MS, ignore, onAbort, Stop } from "./signals.js";
 
 /**
  * Asks for a grant that no check completes until its token has been read. A fencing provider's check makes no
@@ -18,9 +18,6 @@ export function startUnread(kind: ProviderKind | undefined): StartUnread {
   if (kind === undefined) return StartUnread.IF_NEEDED;
   return kind === "idempotent" ? StartUnread.ALWAYS : StartUnread.UNSPECIFIED;
 }
-
-/** Short, since the call is safe without the write, and its provider's late-call bound is running. */
-const VOUCH_WAIT_MS = 500;
 
 export function orderOf(claim: Claim, request?: unknown): Order {
   return { request, fence: claim.fence, ...termsOf(claim) };
@@ -229,8 +226,7 @@ export class GrantState {
       if (this.sealIfUnused()) throw sealed(cause);
     }
     this.#take(token);
-    const vouching = this.#vouching;
-    if (vouching) await within(VOUCH_WAIT_MS, this.flight, (signal) => abortable(vouching, signal)).catch(ignore);
+    if (this.#vouching) await this.life.bridge.flush?.().catch(ignore); // Its answer would not make it land any sooner.
     return token;
   }
 

@@ -1,3 +1,4 @@
+import { setImmediate } from "node:timers/promises";
 import type { MessagePort } from "node:worker_threads";
 import { LedgerError } from "../errors.js";
 import { Moment, type Signal, Stop, within } from "../signals.js";
@@ -55,6 +56,7 @@ export class Client {
     else if (request.kind === "confirm") outcome = await this.#confirm(request, abandon);
     else if (request.kind === "review") outcome = await callReview(this.#cluster, this.settings, request, abandon);
     else if (request.kind === "connect") outcome = await this.#connect(abandon);
+    else if (request.kind === "flush") outcome = await setImmediate({ done: true as const }); // The links write before this.
     else outcome = await importEffect(this.#cluster, this.settings, request.effect, abandon);
     this.#running.delete(request.id);
     if (!this.#closed) this.#post({ kind: "reply", id: request.id, ...outcome });
@@ -62,7 +64,7 @@ export class Client {
 
   async #connect(signal: Signal): Promise<Outcome> {
     const failure = await within(this.settings.retryMs, signal, (limited) => this.#cluster.connect(limited));
-    return failure ? { failure: { code: failure.code, message: failure.message } } : { connected: true };
+    return failure ? { failure: { code: failure.code, message: failure.message } } : { done: true };
   }
 
   async #send({ op, lease, elsewhere }: Extract<Request, { kind: "send" }>, signal: Signal): Promise<Outcome> {

@@ -44,6 +44,7 @@ export type Request =
   | { kind: "import"; id: number; effect: ImportRequest }
   | ({ kind: "review"; id: number } & ReviewCall)
   | { kind: "connect"; id: number }
+  | { kind: "flush"; id: number }
   | { kind: "abandon"; id: number }
   | { kind: "drop"; lease: number }
   | { kind: "close" };
@@ -61,8 +62,8 @@ export interface Reply {
   verdict?: string;
   /** The final answer to a `review`, which may be an error. */
   answer?: Message;
-  /** The answer to a `connect`. */
-  connected?: true;
+  /** The answer to a `connect` or a `flush`. */
+  done?: true;
   /** Why there is no answer. An abandoned request may have no failure either. */
   failure?: { code: ErrorCode; message: string };
 }

@@ -69,12 +69,12 @@ class Marks(NoMarks):
         return is_outage
 
     def record_read(self) -> Write | None:
-        """On the tool's thread. For a vouch, an event loop waits only for the request to leave."""
+        """On the tool's thread. A vouch is waited for only until it has left: an answer would not land it sooner."""
         if self._starts_unread:
             return Write(self._loop, self._mark_tokens, needed=True)
         if not self._searched:
             return None
-        return Write(self._loop, self.vouch if asyncio._get_running_loop() is None else self._post_vouch, needed=False)
+        return Write(self._loop, self._post_vouch, needed=False)
 
     async def _post_vouch(self) -> None:
         spawn(self.vouch())
