@@ -140,12 +140,81 @@ These ran in turn at 2fec74b5, on eight cores, while two fleets used the same di
 
 So TypeScript's gain on two busy cores did not hold here. With 64 callers it was **slower in all three pairs**, by 8 to 24%. The change is still in, and needs a run with a disk of its own.
 
+## 0.9.0
+
+The goals were 2,500 steps a second under asyncio, and 5,000 in TypeScript. **Both were missed on a quiet machine.**
+
+These ran in turn with 0.8.0 (cec7f548), three times each, on a 32-core virtual machine that ran nothing else. Each client had two cores, and three 0.8.0 nodes had six. Four such clusters shared one disk.
+The requests and receipts have 256 bytes unless the row says otherwise. The lone caller's floor, two bare replicated syncs, was 0.84 to 1.01 ms, and Go took 1.9 to 2.2.
+
+| 0.8.0 → now, medians | Python, threads | Python, asyncio | TypeScript |
+| --- | --- | --- | --- |
+| Steps a second, 64 callers | 1,208 → 1,333 | 1,170 → 1,593 | 3,680 → 4,359 |
+| The worst run | 1,103 → 1,315 | 1,137 → 1,541 | 3,331 → 4,144 |
+| µs of CPU a step | 866 → 786 | 867 → 632 | 428 → 341 |
+| Steps a second with `ledger.run` | 658 → 841 | 878 → 1,053 | 2,298 → 2,506 |
+| One caller, ms | 3.1 → 3.3 | 3.7 → 3.4 | 3.4 → 3.4 |
+| With a string of 100 KB | 8.8 → 9.4 | 9.5 → 10.2 | 10.8 → 12.3 |
+| With 100 KB of records | 19.9 → 19.7 | 18.7 → 21.9 | 16.7 → 17.3 |
+| Steps a second, on this release's nodes (be70de06) | 1,097 → 1,315 | 1,209 → 1,614 | 2,512 → 2,783 |
+
+So a lone caller gained nothing, and large payloads had slower medians, within ranges that overlap. Against the new nodes TypeScript was **a third slower** with either SDK, and spent about 1.4 times the CPU on a step.
+Those nodes answer each write as soon as they can, so probably fewer answers share a message and a wake-up. I did not count them.
+
+On the busy machine where the changes were made, they seemed to gain more: 1.5 to 1.8 times under asyncio, and 1.1 to 1.4 in TypeScript. The code's own work probably costs more there, in caches that others empty.
+
+### Python's changes
+
+Each line adds to the one above. These are two runs each, in turn, on that busy machine.
+
+| Change | µs of CPU a step | Objects alive in a call | Left as garbage |
+| --- | --- | --- | --- |
+| 0.8.0 | 760, 582 | | |
+| A grant and its marks are no cycle (3b4460a4) | 794, 460 | 199 before it | 88 → 0 |
+| A deadline gets a timer only when near, and a job needs no callback (49db132f) | 586, 660 | | |
+| An attempt's rare parts are made on demand (0d7f1ab6) | 491, 552 | | |
+| No closures on a call's way (efbdf47f) | 481, 413 | | |
+| Options that are left out cost nothing (2511e091) | 398, 332 | 142 | |
+
+The noise is as large as most steps, so I also counted: a step ran 11,400 bytecodes in 531 calls before these changes, and 8,900 in 405 after them. About 700 of those are the harness's.
+
+- I had taken the collector's share for steps that are alive. But a cycle also left every finished attempt to it. `test_garbage.py` now holds that.
+- I suspected protobuf, and meant to encode each request once instead of twice. Its native code is 2.4% of the profile, so I did not.
+- Pinning to one core gained 0 to 13%, and no collector 6 to 20%.
+
+### TypeScript's changes
+
+| Change | µs of CPU a step, in turn with the line above | Also |
+| --- | --- | --- |
+| Only bytes cross between the threads (26b9f5ba) | 422 to 452 → 347 to 424 | The network thread went from 240 to 160. The caller's did not change. |
+| Fewer promises (91f16e52) | 383, 408 → 363, 369 | 105 → 63 a step |
+| A call is hashed only if need be (fd0cc8c4) | 363, 369 → 413, 415 | No gain that I could measure |
+| Large objects are literals (790614ea) | 335, 390 → 254, 268 | 76 → 62 KB allocated a step |
+
+An earlier try at crossing as bytes had lost, with the library's coder. `wire.ts` walks only the fields that are set. It encodes a Begin in 2.9 µs against 16.5, and decoded its answer in 4.9 against 6.8.
+Its first version began each message as a spread of a blank one, which V8 makes a hash table. That was 8.8 KB a step, so it now compiles a literal, or uses the library where that is forbidden.
+A test holds it to the library on every field.
+
 ## Where the rest goes
 
-| | Share of a step's CPU | What could be done |
+These are shares of the profiles on the busy machine, before the last change of each table. A step's floor is the coding of its two requests and answers: 15 to 20 µs in either language, by the times of each alone.
+
+| Python, asyncio | Share | What could be done |
 | --- | --- | --- |
-| Python's collector, going over steps that are alive | 18% | Fewer objects for an attempt. A library should not tune the collector for its host. |
-| Waking a blocked Python thread, twice a step | About 30%, with threads | Nothing, while the call runs on its caller's thread. |
-| TypeScript's collector | 36% of the caller's thread, with 256 callers | Fewer promises and closures for a step. |
-| Copying between TypeScript's threads | About 10% of each | Smaller answers. Encoded bytes were slower. |
-| Echoes | Four of the six payloads that a step moves | A grant and a commit repeat what was sent, and the result repeats the receipt. |
+| The collector, going over steps that are alive | About 20% | Fewer objects. A library should not tune the collector for its host. |
+| The kernel: sockets, and the wake-ups between two loops | 10% | Fewer, larger messages |
+| asyncio's own handles, futures and task | About 15%, by bytecodes | A loop of our own |
+| The SDK's 400 calls, none over 3% | About 50% | A separate path for steps of one call, which would say every rule twice |
+| protobuf and JSON, in native code | 3% | |
+
+With threads, about 30% more goes to waking the blocked caller twice.
+
+| TypeScript, the caller's thread, which is the limit | Share | What could be done |
+| --- | --- | --- |
+| The attempt's own code | About 45% | |
+| Coding requests and answers | 17% | Generated code for each message |
+| Posting and receiving messages | 16% | Shared memory |
+| The collector | 9% | Fewer closures and sets for an attempt |
+| The hooks of AsyncLocalStorage | 8% | |
+
+Four of the six payloads that a step moves are echoes: a grant and a commit repeat what was sent, and the result repeats the receipt.

@@ -25,7 +25,7 @@ set aside on a machine with a load of 50 to 100. Counts can be trusted. Waits va
 Putting off the dials of leaders did nothing alone, since the hedge dialled them anyway. The last row's five changes were not timed apart. A third of the workers pick the frozen node first, so 1,290
 connections is the least. On a slower hour the same code gave 1,294 ms for that second: the survivors then had no spare CPU at all.
 
-The price is that a new client whose first address is dead or frozen starts after 250 ms, not 100.
+The price is that a new client whose first address is frozen starts after 250 ms, not 100. One that is silent [costs 10](short-lived-workers.md).
 
 ## A wrong first version
 
