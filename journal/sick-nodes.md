@@ -28,24 +28,42 @@ What exceeds a bearable share adds to a sum, and each better sample takes some o
 
 - **The neighbours set the bar.** Nodes put their shares on every envelope, and the bearable share rises by twice the neighbours' median. A silent neighbour counts as the worst, so the two survivors of a rack loss never judge each other.
 - **Both ends count a link's packets,** and tell each other with their pings, since a full receive queue shows only at the sender. The rack with the most trouble is left out, so a node is not blamed for its peer.
-- **The node ends its clients' streams.** That needs no new field: a client goes on through its other connections, and learns the new leaders from their answers. In the runs below no write went through the sick node afterwards.
+- **The node ends its clients' streams.** That needs no new field: a client goes on through its other connections, and learns the new leaders from their answers. In the two runs in which I counted, no write went through the sick node afterwards.
   The Go SDK no longer prefers such a node when it dials again.
 - **Leaderships return one at a time,** over about 4 s, and twice as slowly after a sickness. Half the evidence is then proof.
 - **A near link sends a lost packet again after 20 ms,** where Linux allows it.
 
 The disk needed no detector. Leaders now [commit without it](without-the-leaders-disk.md).
 
+## Results
+
+Three nodes of one core carry 2,000 effects a second from 300 workers, over TLS, on disks in memory. One node is sick for 30 s. Figures are new work's p99 in ms, in three runs of commit 29f28170.
+The figures of 0.8.0 are from an earlier day, and were not taken in turn with these. Every audit was clean, and no healthy attempt was fenced.
+
+| One node | 0.8.0 | The whole 30 s | The first second | The median second from 3 s on | Leaders moved |
+| --- | --: | --- | --- | --- | --- |
+| Is well | 17 | 15, 15, 16 | 12, 13, 12 | 12, 12, 11 | None |
+| Is silent (one run) | 28 | 22 | 89 | 13 | 4 |
+| Loses 2% of its packets | 426 | 17, 16, 18 | 156, 132, 183 | 13, 13, 12 | 4, once |
+| Has a disk that stalls | 305 | 17, 15, 17 | 12, 15, 17 | 12, 11, 12 | None |
+| Has a disk of 200 writes a second | 151 | 41, 38, 31 | 14, 18, 15 | 18, 17, 17 | 4, once, after 8 to 10 s |
+| Has 30% of a core | 139 | 50, 37, 41 | 120, 132, 115 | 16, 16, 16 | 4, once |
+
+The disk's rows are the gain of the [commit without it](without-the-leaders-disk.md) alone, up to the hand-over. The judge's gain without the ending of streams was not measured.
+
+On thirty machines whose hosts stole up to 3.7 cores, every verdict outside a network cut fell on a machine with much stolen time. Three of them relapsed after their first rest of 5 s, at a cost of eight hand-overs each time.
+
 ## Wrong guesses, and what was tried
 
 **That the node could see its own starvation.** The first judge had no round trips. The samples from 100 machines showed that it would have missed all three starved ones. Summed as the judge does, their slow round trips
-came to 19, 19 and 31 s, and those of the other 97 machines to at most 5.1. The limit is 4 s, so one of those 97 would have been found sick once in five minutes. On thirty machines, the first judge's other three sums stayed under a tenth of their limits.
+came to 19, 19 and 31 s, and those of the other 97 machines to at most 5.1. The limit is 4 s, so one of those 97 would have been found sick once in five minutes. On thirty machines, the first judge's other three sums stayed under a tenth of today's limits, except on the nodes that were frozen, and no leader moved in calm.
 
-**That more loss is quicker to find.** A loss of 1% was found in 0.6 s, and one of 10% in 1.2 to 1.5 s. At 10% a connection mostly stands in a timeout, so there are few packets to count, and a hand-over cannot cross it either.
+**That more loss is quicker to find.** A loss of 1% was found in 0.6 s, and one of 10% in 0.5 s or 1.2 s. At 10% a connection mostly stands in a timeout, so there are few packets to count, and a hand-over cannot cross it either.
 
 | At a loss of 10% and 2,000 effects/s | Found after, s | p99 of the first second | p99 of 30 s |
 | --- | --- | --- | --- |
 | The system's timeout | 1.2 | 1,090 | 261 |
-| 20 ms, once a link has lost a packet | 0.8, 0.8 | 815, not noted | 56, 43 |
+| 20 ms, once a link has lost a packet | 0.8, 0.8 | 815, 1,081 | 56, 43 |
 | **20 ms from the start** | 0.4, 0.4 | 291, 281 | 29, 29 |
 
 Both are in commit 2b036d12. The option is not set for clients' connections: a client delays its acknowledgements by 40 ms, so most answers would be sent twice.
@@ -61,3 +79,16 @@ Both are in commit 2b036d12. The option is not set for clients' connections: a c
 | One-way delays from the time on each envelope | There would be a thousand times as many samples, but a clock's step or drift would pass for sickness. |
 | SDKs send a late request again through their standby | It takes three SDKs, and adds load when a cluster is slow everywhere. |
 | The sick node refuses clients | One that knows only this address would be shut out. |
+
+## What is left
+
+The floor is the calm cluster, with two nodes leading in place of three.
+
+| Distance to it | Cause | What might close it |
+| --- | --- | --- |
+| One second with a p99 of 115 to 290 ms | 0.4 to 0.7 s to gather proof, and up to 0.35 s until the streams end | Less proof would move leaders for single bursts. The front door could be woken, in place of its look every 250 ms. |
+| Under a quota, two more seconds of 60 to 80 ms | Not traced. They end when the node sends its clients away a second time, so some have probably dialled it again for leaders that they still remembered. | An SDK could forget a node's leaderships when that node ends its stream. |
+| Three busy loops on the node's core: 93 ms, with no verdict | The loop was late for 15% to 22% of the time at 3,000 effects a second, and less at 2,000. | The bearable share has since fallen from 15% to 10%. That case was not run again. |
+| A starved machine beside a dead node, or among starved neighbours | Every commit needs it, wherever the leader is. | Move its replicas. |
+| A new worker whose first dial reaches the sick node | It stays until the next time that the streams end, for up to a minute. | The routes could mark the node. |
+| Loss only between a node and its clients | Clients' connections are not counted, since their own networks may be the cause. | Compare the same clients' losses at several nodes. |

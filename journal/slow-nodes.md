@@ -1,5 +1,7 @@
 # A node that is slow, not dead
 
+[One judge](sick-nodes.md) has since replaced the rules of this entry.
+
 ## The problem
 
 On 30 machines the p99 followed whichever one its host was starving, and among 300 there is always such a machine

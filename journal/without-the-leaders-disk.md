@@ -49,3 +49,6 @@ I first took the held acknowledgements for the whole cause. Without them the lib
 ## Checks
 
 In 3,000 seeds of the simulator, 20,841 batches of entries were applied ahead of their leader's disk, and no seed failed. A planted leader that counts its own unsynced copy is caught by the first seed.
+
+On real nodes at 2,000 effects a second, one node's file system was frozen for 0.6 s, in which it still answered about 400 commits. Then the power was cut, which dropped unsynced writes and witnesses:
+first that node's, then another's, and then all three. Three runs had clean audits, no hold and no fenced attempt. With a disk that stalls, the [p99](sick-nodes.md#results) went from 305 ms to 17, which is the calm figure.

@@ -23,4 +23,7 @@ Ending its streams too gave 0.3, 1.7 and 0.8 s, and the first of those runs fenc
 Leaders now also spare leases while another node is starved ([VC6](VC6-a-late-answer-to-begin-fences-its-attempt.md)). Five runs on three cores then fenced none of 656,585 attempts, and bystanders waited at most 444 ms.
 The earlier build was not run on those cores, where the load is weaker. Nothing was done for the waits, so they may still show on a larger machine.
 
+[One judge](../sick-nodes.md) has since replaced `starved.go`, and a starved node now ends its streams. In three runs on a quiet machine of 32 cores, bystanders waited at most 123, 301 and 214 ms, so the waits are cured.
+The second run fenced 4 of 232,994 attempts, and the others none. The cause of those four was not traced, so the bug stays open.
+
 **Test.** `test/known/run.py RD1`.
