@@ -15,7 +15,7 @@ const initHelp = `Usage: intentledger init --addr ADDR [--partitions N] [--repli
 
 Creates the cluster from the node at ADDR and those that it has met through --join. It waits
 for them to start, and then for every partition to serve. A second init fails, and changes
-nothing.
+nothing. The number of partitions is fixed, and the work spreads over no more nodes than that.
 
 Examples:
   intentledger init --addr 127.0.0.1:7400
