@@ -1,6 +1,7 @@
 # What more nodes carry
 
 The largest cost of more nodes was forwarding, and it is gone for busy workers. The goal's ratios are still not shown: no machines that we had were steady enough.
+[The cost of a node](cost-of-a-node.md) goes on from here.
 
 ## The problem
 

@@ -65,3 +65,19 @@ The three clusters ran side by side on one 32-core machine and one disk, so only
 | 12 | 23, 32 | 44, 64 |
 | 48 | 32, 40 | 69, 91 |
 | 300 | 69, 80 | 175, 165 |
+
+### Thirty for three nodes
+
+With 12 partitions, at most 12 nodes lead. Thirty is the least that lets three nodes grow tenfold, and a630a21d makes it the default. These are five pairs of `bench/fleet.sh`, side by side on one 32-core machine, and each cell is the median and the range.
+
+| Partitions | CPU for an effect, µs | Calm p50, ms | Calm p99 | After the loss: p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 12 | 629 (623 to 632) | 12.9 (12.3 to 14.7) | 51 (40 to 59) | 32 (27 to 67) | **104** (87 to 217) |
+| 30 | 653 (649 to 662) | 14.8 (14.5 to 17.4) | 50 (44 to 73) | 42 (35 to 93) | **143** (139 to 381) |
+
+In a sixth pair the host withheld 300 s of CPU, and the cluster of 30 was not ready in time. That was not traced.
+
+I expected 4% more CPU to go unnoticed. But a survivor is nearly full, and its wait follows the fixed cost of a round: a sync and a few packets, and about 25 µs of Raft for each partition that has a write.
+It then leads 15 in place of 6. In the profiles that cost is spread over the library's `Step` and `Ready`, the envelope and the log, with no part above 2% of the node. It would have to fall to a fifth.
+
+So the default stays, and **a cluster made with defaults on three nodes still spreads over only twelve.** Several partitions in one Raft group would make more of them free, but parting them later is a split.
