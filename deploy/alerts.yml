@@ -163,6 +163,24 @@ groups:
           summary: "{{ $labels.instance }} is much worse than its peers, and leads nothing. The cause is {{ $labels.cause }}."
           action: The others carry its load. See "A sick node" in docs/recovery.md.
 
+      - alert: IntentledgerDiskIsFillingUp
+        expr: >
+          intentledger_disk_free_bytes < 3 * intentledger_disk_reserve_bytes
+          or predict_linear(intentledger_disk_free_bytes[6h], 2 * 86400) < intentledger_disk_reserve_bytes
+            and intentledger_disk_free_bytes offset 6h
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is near its reserve, or will be within two days."
+          action: Replicas fill alike, so look at all nodes. See "A full disk" in docs/recovery.md.
+
+      - alert: IntentledgerDiskIsFull
+        expr: max_over_time(intentledger_disk_short[2m]) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is below its reserve. Partitions that need it refuse new tasks."
+          action: Make room, and service returns by itself. See "A full disk" in docs/recovery.md.
+
       - alert: IntentledgerSlowDisk
         expr: >
           histogram_quantile(0.99, rate(intentledger_log_sync_seconds_bucket[5m])) > 0.1

@@ -54,6 +54,7 @@ func parseNode(args []string) (*nodeOptions, error) {
 	// because its hold stops all new work. Give it only when a folder was put back. See journal/noticing-old-disks.md.
 	f.BoolVar(&o.host.Restored, "restored", false, "the data folder was put back from a copy: hold its partitions until release-hold")
 	memoryLimit := f.String("memory", "", "keep the process within this `SIZE`, such as 768MiB or 4GiB (default: four fifths of the container's, or else the machine's)")
+	diskReserve := f.String("disk-reserve", "", "begin no new tasks with less than this `SIZE` free on the disk (default: a tenth of the disk, up to 1GiB)")
 	f.IntVar(&o.host.Shards, "shards", 0, "serve requests on `N` loops (default: one for every two cores)")
 	// TLS and keys are off so that a node on loopback needs no setup. Any other node must have them. See journal/security.md.
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
@@ -75,6 +76,9 @@ func parseNode(args []string) (*nodeOptions, error) {
 		return nil, f.mistake("--memory: %w", err)
 	}
 
+	if err := o.setDiskReserve(*diskReserve); err != nil {
+		return nil, f.mistake("--disk-reserve: %w", err)
+	}
 	if *certsDir == "" {
 		for _, addr := range slices.Concat([]string{o.listen, o.host.Addr, o.host.PeerAddr}, join, joinPeer) {
 			if !netaddr.Loopback(addr) {
@@ -110,6 +114,19 @@ func (o *nodeOptions) divideMemory(text string) error {
 	o.memory = memory.Divide(int64(limit), runtime.GOMAXPROCS(0))
 	o.host.StoreCacheBytes, o.host.IdleBytes = o.memory.StoreCache, int(o.memory.IdleTasks)
 	o.host.AfterSurgeBytes = int(o.memory.AfterSurge)
+	return nil
+}
+
+// setDiskReserve leaves the default if the text is empty.
+func (o *nodeOptions) setDiskReserve(text string) error {
+	if text == "" {
+		return nil
+	}
+	reserve, err := humanize.ParseBytes(text)
+	if err != nil || reserve < humanize.MiByte || reserve > humanize.PiByte {
+		return fmt.Errorf("%q is not a size of at least 1MiB, such as 4GiB", text)
+	}
+	o.host.DiskReserve = int64(reserve)
 	return nil
 }
 

@@ -147,3 +147,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="IntentledgerNodeIsSick", instance="b", cause="cpu"}', value: 1 }
           - { labels: '{alertname="IntentledgerSlowDisk", instance="c"}', value: 1 }
+  - interval: 1m
+    input_series:
+      # The disk of a is steady. That of b loses 1 a minute, and c is below its reserve.
+      - { series: 'intentledger_disk_free_bytes{instance="a"}', values: 400x480 }
+      - { series: 'intentledger_disk_free_bytes{instance="b"}', values: 3000-1x480 }
+      - { series: 'intentledger_disk_free_bytes{instance="c"}', values: 50x480 }
+      - { series: 'intentledger_disk_reserve_bytes{instance="a"}', values: 100x480 }
+      - { series: 'intentledger_disk_reserve_bytes{instance="b"}', values: 100x480 }
+      - { series: 'intentledger_disk_reserve_bytes{instance="c"}', values: 100x480 }
+      - { series: 'intentledger_disk_short{instance="b"}', values: 0x480 }
+      - { series: 'intentledger_disk_short{instance="c"}', values: 1x480 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", instance!=""})
+        eval_time: 8h
+        exp_samples:
+          - { labels: '{alertname="IntentledgerDiskIsFillingUp", instance="b"}', value: 1 }
+          - { labels: '{alertname="IntentledgerDiskIsFillingUp", instance="c"}', value: 1 }
+          - { labels: '{alertname="IntentledgerDiskIsFull", instance="c"}', value: 1 }

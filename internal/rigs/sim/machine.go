@@ -11,6 +11,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/loop"
 	"intentledger/internal/server/node"
+	diskroom "intentledger/internal/server/room"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/storage/memdisk"
 )
@@ -32,6 +33,7 @@ type machine struct {
 	lastProcess *process // the last that has ended
 	dark        bool     // it has no power, so its port refuses nothing
 
+	space          diskroom.Space // see fulldisks.go
 	memoryShort    bool
 	growthPerS     int           // 0 while memory is plentiful
 	handshakeWait  time.Duration // of the first client in line
@@ -125,7 +127,7 @@ func (m *machine) start() {
 			EraseWithin: m.eraseWithin, Level: m.release.level(), Probe: &probe{process: p}, Restored: m.restored,
 			Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: slog.New(&logHandler{m: m}),
 			MemoryShort: func() bool { return m.memoryShort }, GrowthPerS: func() int { return m.growthPerS },
-			HandshakeWait: func() time.Duration { return m.handshakeWait },
+			HandshakeWait: func() time.Duration { return m.handshakeWait }, Space: func() diskroom.Space { return m.space },
 		}, 0, m.unixMs())
 		return err
 	})

@@ -70,6 +70,9 @@ func newWorld(seed uint64, o Options) *world {
 	if hasSickness(seed) {
 		w.shapeForSickness()
 	}
+	if hasFullDisks(seed) {
+		w.shapeForFullDisks()
+	}
 	if o.Length != 0 {
 		w.length = o.Length
 	}

@@ -17,8 +17,8 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/node"
+	"intentledger/internal/server/room"
 	"intentledger/internal/server/socket"
-	"intentledger/internal/server/storage"
 	"intentledger/internal/server/tally"
 	"intentledger/internal/server/transport"
 	"intentledger/internal/server/wire"
@@ -46,6 +46,7 @@ type Config struct {
 	RepairAfter             time.Duration     // 0 for the default
 	ScrubEvery, EraseWithin time.Duration     // 0 for the defaults
 	Restored                bool              // the data folder was put back from a copy
+	DiskReserve             int64             // bytes; 0 for the default
 	StoreCacheBytes         int64             // 0 for the default
 	CacheFilled             func(bytes int64) // as in storage.Options
 	IdleBytes               int               // for tasks with no work under way; 0 for the default
@@ -61,6 +62,7 @@ type Config struct {
 type Host struct {
 	config       Config
 	transport    *transport.Transport
+	room         *room.Keeper
 	clients      []*socket.Set     // One for each shard.
 	sleepers     []*socket.Sleeper // One for each loop.
 	directory    atomic.Pointer[wire.Directory]
@@ -92,6 +94,7 @@ func Start(c Config) (*Host, error) {
 	c.Shards = cmp.Or(c.Shards, min(max(runtime.GOMAXPROCS(0)/coresPerShard, 1), mostDefaultShards))
 	h := &Host{config: c, loopsEnded: make(chan struct{}), done: make(chan struct{}), failed: make(chan error, 1)}
 	h.replaced = make(chan string, maxReplaced)
+	h.room = room.NewKeeper(c.Dir, c.DiskReserve, c.Log)
 	h.restored.Store(c.Restored)
 	if err := h.openSockets(); err != nil {
 		h.closeSockets()
@@ -111,6 +114,7 @@ func Start(c Config) (*Host, error) {
 		defer h.closeSockets()
 		return nil, errors.Join(err, run.close())
 	}
+	go h.room.Watch(h.done)
 	go h.supervise(run)
 	return h, nil
 }
@@ -176,7 +180,7 @@ func (h *Host) distrustsKeys() bool {
 
 func (h *Host) supervise(run *nodeRun) {
 	err := run.wait()
-	for errors.Is(err, storage.ErrDamaged) {
+	for mayReopen(err) {
 		_ = run.close() // it may well complain of the same damage
 		run, err = h.reopen(err)
 		if err != nil {
@@ -277,7 +281,7 @@ func (h *Host) takeVitalsWaiters() []func(*tally.Vitals) {
 	return waiters
 }
 
-// Failed delivers an error that the node cannot get over, such as a full disk. The process must then exit.
+// Failed delivers an error that the node cannot get over, such as a disk that fails. The process must then exit.
 func (h *Host) Failed() <-chan error { return h.failed }
 
 // Stop hands the node's leaderships over, answers its open calls and closes its disk. It is no

@@ -22,6 +22,8 @@ const (
 	healthyAfter = 10 * time.Minute
 )
 
+const reopenFullAfter = 2 * time.Second
+
 // reopenings counts the runs that damage has ended since the node was last healthy.
 type reopenings struct {
 	all, fruitless int
@@ -37,16 +39,25 @@ func (h *Host) open() (*nodeRun, error) {
 	return run, nil
 }
 
-// reopen starts a run after one has ended with an error. Unless that is damage, it returns the
+// mayReopen is true of damage, and of a full disk where the write could not wait, as in a sync.
+func mayReopen(err error) bool { return errors.Is(err, storage.ErrDamaged) || storage.IsFull(err) }
+
+// reopen starts a run after one has ended with an error. Unless mayReopen is true of that, it returns the
 // error and moves nothing.
 func (h *Host) reopen(err error) (run *nodeRun, _ error) {
-	for errors.Is(err, storage.ErrDamaged) {
+	for mayReopen(err) {
+		if !errors.Is(err, storage.ErrDamaged) {
+			h.room.Await(err)
+			time.Sleep(reopenFullAfter)
+			run, err = newRun(h)
+			continue
+		}
 		if stop := h.reopenings.count(time.Now()); stop != nil {
 			return nil, fmt.Errorf("%w, so the node stops and leaves its data as it is: %w", stop, err)
 		}
 		if errors.Is(err, storage.ErrBeyondRepair) || errors.Is(err, node.ErrFormerMember) {
 			h.config.Log.Error("the data cannot be used; setting it aside, to be rebuilt from the other replicas", "error", err)
-			if failed := storage.Discard(h.config.Dir); failed != nil {
+			if failed := h.discard(); failed != nil {
 				return nil, errors.Join(err, failed)
 			}
 		} else {
@@ -55,6 +66,16 @@ func (h *Host) reopen(err error) (run *nodeRun, _ error) {
 		run, err = newRun(h)
 	}
 	return run, err
+}
+
+func (h *Host) discard() error {
+	for {
+		err := storage.Discard(h.config.Dir)
+		if !storage.IsFull(err) {
+			return err
+		}
+		h.room.Await(err)
+	}
 }
 
 func (r *reopenings) count(now time.Time) error {
@@ -72,8 +93,12 @@ func (r *reopenings) count(now time.Time) error {
 }
 
 // openDisk opens the folder, and reports the damage that this finds.
-func (h *Host) openDisk() (*storage.Disk, error) {
-	disk, err := storage.Options{CacheBytes: h.config.StoreCacheBytes, CacheFilled: h.config.CacheFilled}.Open(h.config.Dir, h.config.PeerAddr)
+func (h *Host) openDisk() (disk *storage.Disk, err error) {
+	options := storage.Options{CacheBytes: h.config.StoreCacheBytes, CacheFilled: h.config.CacheFilled, AwaitRoom: h.room.Await}
+	err = h.room.Open(func() (err error) {
+		disk, err = options.Open(h.config.Dir, h.config.PeerAddr)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/peers"
+	"intentledger/internal/server/room"
 	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
 )
@@ -41,6 +42,7 @@ func (s *scrape) Collect(out chan<- prometheus.Metric) {
 	s.collectAccounts(out)
 	s.collectEnvelopes(out)
 	s.collectHealth(out)
+	s.collectRoom(out)
 	out <- histogram(describe("log_sync_seconds", "Time to write a frame of the log and sync it."), &s.LogSyncs)
 
 	counter := func(name, help string, value uint64) {
@@ -99,6 +101,12 @@ func (s *scrape) collectHealth(out chan<- prometheus.Metric) {
 		out <- gauge(heldUp, s.HeldUp[cause].Ratio(), cause.String())
 		out <- gauge(sick, float64(bit(s.Sick[cause])), cause.String())
 	}
+}
+
+func (s *scrape) collectRoom(out chan<- prometheus.Metric) {
+	out <- gauge(describe("disk_free_bytes", "Room that is left on the data folder's file system."), float64(s.Space.Free))
+	out <- gauge(describe("disk_reserve_bytes", "The room that is kept for work under way."), float64(s.Space.Reserve))
+	out <- gauge(describe("disk_short", "1 while the disk is below its reserve, or refuses writes for lack of room."), float64(bit(s.Room >= room.Short)))
 }
 
 func (s *scrape) collectWaiting(out chan<- prometheus.Metric) {

@@ -33,6 +33,7 @@ type control struct {
 	timekeeping
 	balancing
 	judging
+	spacing
 	lining
 	shunning
 	sampling
@@ -101,6 +102,7 @@ func (n *control) tick() {
 	n.tickPeers()
 	n.tickBalance()
 	n.tickHealth()
+	n.tickRoom()
 	n.tickLine()
 	n.tickBacklogs()
 	n.publishCondition()

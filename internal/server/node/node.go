@@ -16,6 +16,7 @@ import (
 	"intentledger/internal/server/loop"
 	"intentledger/internal/server/partition"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/room"
 	"intentledger/internal/server/sched"
 	"intentledger/internal/server/shard"
 	"intentledger/internal/server/storage"
@@ -95,6 +96,8 @@ type Config struct {
 	// live tasks may then gain in a second, or 0 for any number. Nil means that memory is plentiful.
 	MemoryShort func() bool
 	GrowthPerS  func() int
+	// Space is what the disk has left. Nil means that it is ample.
+	Space func() room.Space
 	// HandshakeWait is how long the first client in line has waited for its TLS handshake. It may be nil.
 	HandshakeWait func() time.Duration
 	// DistrustsKeys is as in partition.Host. It may be nil.

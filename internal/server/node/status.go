@@ -32,7 +32,7 @@ func (n *control) inspect(c *Call) {
 		}
 	}
 	askShards(n, shardWithin, (*shard.Shard).Inspect, func(parts []*v1.StatusResponse) {
-		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{own}, Warnings: append(n.warnOfRack(), n.warnOfLoss()...)}
+		status := &v1.StatusResponse{Nodes: []*v1.NodeStatus{own}, Warnings: slices.Concat(n.warnOfRack(), n.warnOfLoss(), n.warnOfRoom())}
 		for _, part := range parts {
 			status.Partitions = append(status.Partitions, part.GetPartitions()...)
 			status.Providers = append(status.Providers, part.GetProviders()...)

@@ -73,6 +73,7 @@ func (n *control) ownVitals() *tally.Vitals {
 	v.ErasureAge, v.EraseWithin = n.upkeep.ErasureAge(), n.config.EraseWithin
 	v.Jobs, v.JobShare = n.upkeep.Jobs(), n.Disk().State.Pacer.Share()
 	v.Overloaded = n.condition.Load().MemoryShort
+	v.Space, v.Room = n.space, n.room
 	if n.dir == nil {
 		return v
 	}

@@ -26,7 +26,7 @@ func (p *Partition) waitsForMemory(task ledger.Key) bool {
 // proposeOther sheds a close that would make a task live in a shortage, as it would a new task.
 func (p *Partition) proposeOther(q *call.Request) {
 	if q.Command.GetReview().GetClose().GetCancel() && p.waitsForMemory(q.Task) {
-		p.replica.Writes().RefuseForMemory(q, "a node is short of memory, so no further task is closed with cancel for now")
+		p.replica.Writes().RefuseForShortage(q, "a node is short of memory, so no further task is closed with cancel for now")
 		return
 	}
 	p.proposeAs(classOfOther(q), q)

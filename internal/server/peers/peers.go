@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"intentledger/internal/server/room"
 )
 
 // Status is what is known of a peer at one moment.
@@ -40,6 +42,7 @@ type Health struct {
 	Strained    bool // It has been overloaded of late.
 	Stalled     bool // Its control loop has just stood still.
 	MemoryShort bool
+	Room        room.Level    // On its disk.
 	GrowthPerS  int           // Bytes that its live tasks may gain, or 0 for any number.
 	Load        int           // Requests a second at its leaders.
 	HeldUp      [Causes]Share // Of its work, by each cause.

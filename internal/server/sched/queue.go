@@ -8,6 +8,7 @@ import (
 	"intentledger/internal/server/chain"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/prefetch"
+	"intentledger/internal/server/room"
 )
 
 const (
@@ -42,6 +43,9 @@ type Queue struct {
 	window
 	// MemoryShort and AwaitsRebuild each have every new task shed.
 	MemoryShort, AwaitsRebuild bool
+	// Room is that of the disks which the group needs, and FullNode names a node that has no more.
+	Room     room.Level
+	FullNode string
 	// Leaders counts the shard's replicas that serve.
 	Leaders int
 	// GrowsFreely exempts it from LimitGrowth.

@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
+	"intentledger/internal/server/room"
 	"intentledger/internal/server/wire"
 )
 
@@ -59,10 +60,14 @@ func (q *Queue) shedsOnArrival(n *namespace, r *call.Request, l lane) bool {
 	switch {
 	case l == growth && (s.hasWaited(n.first(growth), shedAfter) || s.growthIsQueuedUp(n, r)):
 		s.shedCall(r, l) // It would only hold more memory while it waited.
+	case q.Room >= room.Scarce && (r.Class == call.NextStep || r.Class == call.NewTask):
+		q.RefuseForShortage(r, "the disk of node "+q.FullNode+" is nearly full, so no new steps begin until it has more room")
 	case r.Class != call.NewTask:
 		return false
+	case q.Room >= room.Short:
+		q.RefuseForShortage(r, "the disk of node "+q.FullNode+" is nearly full, so no new tasks begin until it has more room")
 	case q.MemoryShort:
-		q.RefuseForMemory(r, "a node is short of memory, so no new tasks begin for now")
+		q.RefuseForShortage(r, "a node is short of memory, so no new tasks begin for now")
 	case q.AwaitsRebuild:
 		s.refuse(r, "a replica is being rebuilt, and new tasks begin at its pace for now", s.sendAway(r))
 	case l == newTask && s.hasWaited(n.first(newTask), shedAfter) && n.flows[r.Hash] == nil:
@@ -73,8 +78,8 @@ func (q *Queue) shedsOnArrival(n *namespace, r *call.Request, l lane) bool {
 	return true
 }
 
-// RefuseForMemory sheds a call that has not been queued.
-func (q *Queue) RefuseForMemory(r *call.Request, why string) {
+// RefuseForShortage sheds a call that has not been queued.
+func (q *Queue) RefuseForShortage(r *call.Request, why string) {
 	q.scheduler.refuse(r, why, memoryRetryAfter+q.scheduler.sendAway(r))
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"intentledger/internal/server/partition"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/room"
 )
 
 // This file tells the scheduler what the node knows, and the node what the scheduler has found.
@@ -20,6 +21,7 @@ func (s *Shard) limitGrowth() {
 		r.Writes().Leaders = leaders
 		short, groupsGrowth := s.memoryFor(r)
 		r.Writes().MemoryShort, r.Writes().GrowsFreely = short && r.Serving(), groupsGrowth == 0
+		r.Writes().Room, r.Writes().FullNode = s.roomFor(r)
 		r.Writes().AwaitsRebuild = r.OutpacesRebuild()
 		growthPerS = slower(growthPerS, groupsGrowth)
 		if short {
@@ -71,6 +73,31 @@ func (s *Shard) memoryFor(r *replica.Replica) (short bool, growthPerS int) {
 		}
 	}
 	return short, growthPerS
+}
+
+// roomFor returns the level of the disks that a group which is led here needs. If that is short, it names one.
+func (s *Shard) roomFor(r *replica.Replica) (level room.Level, fullNode string) {
+	if !r.Serving() {
+		return room.Ample, ""
+	}
+	var census room.Census
+	var oneAt [room.Levels]uint64
+	members := s.dir.Placements[r.Group()].Target
+	for _, id := range members {
+		if level = s.Node.Condition().Room; id != s.id {
+			peer := s.link(id).Status()
+			if peer.Silent {
+				continue
+			}
+			level = peer.Room
+		}
+		census[level]++
+		oneAt[level] = id
+	}
+	if level = census.OfMajority(len(members)); level < room.Short {
+		return level, ""
+	}
+	return level, s.dir.Member(oneAt[level]).GetName()
 }
 
 // slower takes two rates of growth, in which 0 is no limit.

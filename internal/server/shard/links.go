@@ -9,6 +9,7 @@ import (
 	"intentledger/internal/server/bulk"
 	"intentledger/internal/server/peers"
 	"intentledger/internal/server/replica"
+	"intentledger/internal/server/room"
 	"intentledger/internal/server/wire"
 )
 
@@ -103,6 +104,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 	e.LineMs, e.ToldLineMs = uint32(own.Line.Own.Milliseconds()), uint32(own.Line.Told.Milliseconds())
 	e.HeldUpByCpu, e.HeldUpByLoss = uint32(own.HeldUp[peers.Processor]), uint32(own.HeldUp[peers.Loss])
 	e.HeldUpByRoundTrip, e.HeldUpByDisk = uint32(own.HeldUp[peers.RoundTrip]), uint32(own.HeldUp[peers.Disk])
+	e.Room = uint32(own.Room)
 	if own.Resting {
 		e.Load = peers.RestingLoad // So nobody offers it a leadership.
 	}
@@ -117,7 +119,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 func HealthOf(e *wire.Envelope) peers.Health {
 	return peers.Health{
 		Leaving: e.Leaving, Strained: e.Strained, Stalled: e.Stalled, MemoryShort: e.MemoryShort, GrowthPerS: int(e.GrowthPerS),
-		Load: int(e.Load), WriteTime: time.Duration(e.WriteUs) * time.Microsecond,
+		Load: int(e.Load), WriteTime: time.Duration(e.WriteUs) * time.Microsecond, Room: room.Level(min(e.Room, uint32(room.Scarce))),
 		HeldUp: [...]peers.Share{
 			peers.Processor: peers.Share(e.HeldUpByCpu), peers.Loss: peers.Share(e.HeldUpByLoss),
 			peers.RoundTrip: peers.Share(e.HeldUpByRoundTrip), peers.Disk: peers.Share(e.HeldUpByDisk),

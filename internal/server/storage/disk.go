@@ -51,6 +51,8 @@ type Options struct {
 	CacheBytes int64
 	// CacheFilled, which may be nil, hears how much of that is in use, after each flush and compaction.
 	CacheFilled func(bytes int64)
+	// AwaitRoom follows each change that found the disk full, which is then tried again. If it is nil, the change fails.
+	AwaitRoom func(cause error)
 }
 
 func (o Options) withDefaults() Options {

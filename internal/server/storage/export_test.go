@@ -10,6 +10,7 @@ import (
 
 // OpenOn is Open on another file system, with no lock and no witness.
 func OpenOn(fs vfs.FS, dir string, o Options) (*Disk, error) {
+	fs = patientIf(fs, o.AwaitRoom)
 	f := folder{fs, dir}
 	if err := errors.Join(fs.MkdirAll(dir, 0o700), f.sub("..").Sync()); err != nil {
 		return nil, err

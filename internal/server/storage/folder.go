@@ -44,6 +44,7 @@ func Open(dir, identity string) (*Disk, error) { return Options{}.Open(dir, iden
 func (o Options) Open(dir, identity string) (*Disk, error) {
 	var d *Disk
 	unlock, err := withLock(dir, func(f folder) error {
+		f.fs = patientIf(f.fs, o.AwaitRoom)
 		witness, unmap, err := mapWitness(identity)
 		if err != nil {
 			return err

@@ -58,6 +58,7 @@ type Log struct {
 	sealed   uint64 // How many Writes there have been since Open.
 	idle     []byte // The buffer for the frame after this one.
 
+	keptShort bool
 	summaries summaries
 	expiry    expiry
 	damage    []error  // What Open found, and was not known before.
@@ -225,6 +226,10 @@ func (l *Log) Seal() *Write {
 	l.out = &Write{
 		writer: &l.writer, segment: s, offset: s.size, blocks: l.frame, frameSize: frameSize, end: l.next(),
 		entries: l.entries, touched: l.touched, dropped: l.dropped, eraseThrough: l.expiry.eraseThrough, removesFile: l.expiry.removeFile,
+		maxSpares: maxSpares,
+	}
+	if l.keptShort {
+		l.out.maxSpares = 1
 	}
 	l.sealed++
 	s.size += int64(len(l.frame))
@@ -294,9 +299,19 @@ func (l *Log) Needs() bool {
 	return l.needs()
 }
 
+// KeepShort cuts the retention to an eighth, for a disk that is short of room. A peer then needs a snapshot sooner.
+func (l *Log) KeepShort(short bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.keptShort = short
+}
+
 func (l *Log) needs() bool {
-	oldest := l.segments[0]
-	unwanted := oldest.number <= l.expiry.expireThrough || l.size()-oldest.size >= l.options.Retention
+	oldest, retention := l.segments[0], l.options.Retention
+	if l.keptShort {
+		retention /= 8
+	}
+	unwanted := oldest.number <= l.expiry.expireThrough || l.size()-oldest.size >= retention
 	return oldest.number < l.written.segment && unwanted
 }
 

@@ -159,7 +159,11 @@ func (f *directFile) Close() error {
 func dropCached(file File) {
 	onDisk, _ := file.(realFile)
 	if zeroing, isReal := onDisk.File.(*zeroingFile); isReal {
-		if direct, isDirect := zeroing.File.(*directFile); isDirect {
+		inner := zeroing.File
+		if patient, isPatient := inner.(*patientFile); isPatient {
+			inner = patient.File
+		}
+		if direct, isDirect := inner.(*directFile); isDirect {
 			direct.advise(0, 0, unix.FADV_DONTNEED)
 		}
 	}

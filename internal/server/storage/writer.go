@@ -51,6 +51,7 @@ type Write struct {
 	end       location
 	touched   []*GroupLog
 	dropped   []*segment
+	maxSpares int
 
 	eraseThrough  uint32 // The files of segments up to this one must not be recycled.
 	removesFile   bool   // It removes one such file.
@@ -190,7 +191,7 @@ func (wr *writer) withdrawSpares(through uint32) {
 func (wr *writer) removeSpare(w *Write) (err error) {
 	wr.withdrawSpares(w.eraseThrough)
 	switch {
-	case len(wr.spares) > maxSpares:
+	case len(wr.spares) > w.maxSpares:
 		err = unlessGone(wr.dir.Remove(spareName(wr.spares[0])))
 		wr.spares = wr.spares[1:]
 	case w.removesFile && len(wr.unwanted) > 0:

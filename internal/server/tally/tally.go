@@ -10,6 +10,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/peers"
+	"intentledger/internal/server/room"
 	"intentledger/internal/server/wire"
 )
 
@@ -30,6 +31,9 @@ type Vitals struct {
 	HeldUp        [peers.Causes]peers.Share
 	Sick          [peers.Causes]bool
 	SlowsForwards bool // It is sick, and not only of its disk.
+
+	Space room.Space
+	Room  room.Level
 
 	ScrubProgress     float64 // From 0 to 1.
 	ScrubFinishedAtMs int64

@@ -57,6 +57,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.HeldUpByLoss = m.HeldUpByLoss
 	r.HeldUpByRoundTrip = m.HeldUpByRoundTrip
 	r.HeldUpByDisk = m.HeldUpByDisk
+	r.Room = m.Room
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*GroupMessage, len(rhs))
 		for k, v := range rhs {
@@ -861,6 +862,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.HeldUpByLoss != that.HeldUpByLoss {
+		return false
+	}
+	if this.Room != that.Room {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1905,6 +1909,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Room != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Room))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HeldUpByLoss != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldUpByLoss))
@@ -4033,6 +4044,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.HeldUpByLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldUpByLoss))
 	}
+	if m.Room != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Room))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5568,6 +5582,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldUpByLoss |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)
+			}
+			m.Room = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Room |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10348,6 +10381,25 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldUpByLoss |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)
+			}
+			m.Room = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Room |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
