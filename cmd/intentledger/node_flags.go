@@ -53,6 +53,10 @@ func parseNode(args []string) (*nodeOptions, error) {
 	// This keeps a snapshot of a disk, which a node may not notice, from granting forgotten slots again. It is off
 	// because its hold stops all new work. Give it only when a folder was put back. See journal/noticing-old-disks.md.
 	f.BoolVar(&o.host.Restored, "restored", false, "the data folder was put back from a copy: hold its partitions until release-hold")
+	// This lets a node serve after a reboot or a power cut without hearing from every peer. It is off because it needs a second
+	// disk that no snapshot of the first includes, and adds a sync there to each write. Give it where there is such a
+	// disk, best a fast local one. See journal/lasting-witness.md.
+	f.StringVar(&o.host.WitnessDir, "witness", "", "a `DIR` on another disk, which is in no snapshot, for the proof that the data folder is not an old copy")
 	memoryLimit := f.String("memory", "", "keep the process within this `SIZE`, such as 768MiB or 4GiB (default: four fifths of the container's, or else the machine's)")
 	diskReserve := f.String("disk-reserve", "", "begin no new tasks with less than this `SIZE` free on the disk (default: a tenth of the disk, up to 1GiB)")
 	f.IntVar(&o.host.Shards, "shards", 0, "serve requests on `N` loops (default: one for every two cores)")

@@ -1,6 +1,6 @@
 # J14: A reboot while another node is down stops their partitions
 
-Status: open. A fix was built and failed, and the three runs below show that every fix must. There is a way out that needs no hold.
+Status: open without `--witness`, and fixed [with it](../lasting-witness.md). The three runs below show that no fix can do without a second disk. There is a way out that needs no hold.
 
 The project's own journal or manual admitted this, and a model that read them listed it. The witness is gone after a reboot or in a new pod, so the node cannot tell its
 disk from an old copy. Two sound nodes of three then serve nothing until the third returns, or an operator vouches.
@@ -35,4 +35,6 @@ and one was held. That is as safe as trusting the two disks, and a copied folder
 
 `status`, `vouch --help` and the manual now name it. Test: `TestAnEmptyNodeInALostOnesPlaceLetsARebootedNodeServeWithNoHold`.
 
-**Still open.** Two sound nodes of three serve nothing until an operator acts. After a power cut of all, one dead node does the same. The trigger: A node reboots, or its pod is replaced, while another is down. `test/finds/admitted/reboot_beside_a_dead_node_stops_all.py` shows it.
+**With a lasting witness,** run 1 and run 2 serve, and run 3 waits. Tests: `TestAWitness...` in the simulator, `test/cluster/witness_linux_test.go`, and `second_fault.py`, `power_cut.py` and `rolled_back.py` in `test/failures`.
+
+**Still open without one.** Two sound nodes of three serve nothing until an operator acts. After a power cut of all, one dead node does the same. The trigger: A node reboots, or its pod is replaced, while another is down. `test/finds/admitted/reboot_beside_a_dead_node_stops_all.py` shows it.

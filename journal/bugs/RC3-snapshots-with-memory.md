@@ -8,3 +8,4 @@ The manual admitted it, and the simulator confirms it. A write is on the leader 
 A hypervisor can tell its guest, by the machine's generation id, but that could not be tested here.
 
 **What narrows it.** A leader that lives on notices, as in `TestAMachineThatWentBackWithItsWitnessHelpsNoShorterLogToWin`. A backup that has the write holds the ledger.
+With a [lasting witness](../lasting-witness.md) outside the snapshot, B stops before it votes, as in `TestAWitnessStopsAMachineThatWentBackWithItsMemory`.

@@ -29,9 +29,11 @@ func trials(mostSeeds uint64) []trial {
 		{rareAccountBugs, accountTests.catch},
 		{rareReadBugs, lateConfirmation.catch},
 		{crowdedHoldBugs, crowdedHold.catch},
+		{rareWitnessBugs, witnessScenes.catch},
 		{bugs, seeds{1, mostSeeds}.catch},
 		{accountBugs, seeds{firstSeedWithStays, mostSeeds}.catch},
 		{standbyBugs, seeds{firstSeedWithStandby, mostSeeds}.catch},
+		{witnessBugs, seeds{firstSeedWithWitnesses, mostSeeds}.catch},
 		{rareReadBugs, seeds{firstSeedWithLateAnswers, mostSeeds}.catch},
 	}
 }

@@ -105,6 +105,7 @@ func (m *machine) start() {
 		m.disk.Fail(w.IntN(4))
 	}
 	w.tracef(m, "starts")
+	m.attachWitness()
 	p := &process{machine: m, runs: m.release, clockReadAt: w.now}
 	var loops []loop.Env
 	for i := range 1 + w.drawShards() {
@@ -158,6 +159,9 @@ func (m *machine) died(err error) {
 		}
 		w.count("node: a former member's disk discarded")
 		m.wipe()
+		m.start()
+	case errors.Is(err, storage.ErrWitnessMoved) && m.isDouble:
+		w.count("node: stopped by its witness")
 		m.start()
 	case errors.Is(err, storage.ErrHole):
 		w.fail(checkPanic, "%v reads what it knows to be damaged: %v", m, err)

@@ -39,6 +39,7 @@ type world struct {
 	pair   *pair         // nil unless it has a standby
 	office
 	restoration
+	witnesses
 	clocks
 
 	result Result
@@ -72,6 +73,9 @@ func newWorld(seed uint64, o Options) *world {
 	}
 	if hasFullDisks(seed) {
 		w.shapeForFullDisks()
+	}
+	if hasWitnesses(seed) {
+		w.shapeForWitnesses()
 	}
 	if o.Length != 0 {
 		w.length = o.Length

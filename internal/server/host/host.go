@@ -46,6 +46,7 @@ type Config struct {
 	RepairAfter             time.Duration     // 0 for the default
 	ScrubEvery, EraseWithin time.Duration     // 0 for the defaults
 	Restored                bool              // the data folder was put back from a copy
+	WitnessDir              string            // as in storage.Options
 	DiskReserve             int64             // bytes; 0 for the default
 	StoreCacheBytes         int64             // 0 for the default
 	CacheFilled             func(bytes int64) // as in storage.Options

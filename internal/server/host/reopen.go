@@ -94,7 +94,7 @@ func (r *reopenings) count(now time.Time) error {
 
 // openDisk opens the folder, and reports the damage that this finds.
 func (h *Host) openDisk() (disk *storage.Disk, err error) {
-	options := storage.Options{CacheBytes: h.config.StoreCacheBytes, CacheFilled: h.config.CacheFilled, AwaitRoom: h.room.Await}
+	options := storage.Options{CacheBytes: h.config.StoreCacheBytes, CacheFilled: h.config.CacheFilled, AwaitRoom: h.room.Await, WitnessDir: h.config.WitnessDir}
 	err = h.room.Open(func() (err error) {
 		disk, err = options.Open(h.config.Dir, h.config.PeerAddr)
 		return err

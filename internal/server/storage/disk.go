@@ -53,6 +53,8 @@ type Options struct {
 	CacheFilled func(bytes int64)
 	// AwaitRoom follows each change that found the disk full, which is then tried again. If it is nil, the change fails.
 	AwaitRoom func(cause error)
+	// WitnessDir, unless it is empty, is where Open keeps a LastingWitness.
+	WitnessDir string
 }
 
 func (o Options) withDefaults() Options {
@@ -73,14 +75,18 @@ type Disk struct {
 	kept       Kept
 	newLog     bool // This opening has created it.
 	hasFormat1 bool
-	release    func() error // What Open took beyond the Parts.
+	releases   []func() error // Of what Open took beyond the Parts.
 }
 
 // Mount recovers the log and the state that p holds, or creates both. It takes over p.KV, and
 // closes it on failure.
 func Mount(p Parts, o Options) (*Disk, error) {
 	d := &Disk{Log: newLog(p, o.withDefaults()), State: newState(p, o.withDefaults())}
-	if err := d.recover(); err != nil {
+	err := d.Log.loadLasting(p.Lasting)
+	if err == nil {
+		err = d.recover()
+	}
+	if err != nil {
 		return nil, errors.Join(err, d.Log.close(), p.KV.Close())
 	}
 	return d, nil
@@ -143,8 +149,8 @@ func (d *Disk) Damage() []error { return slices.Concat(d.State.kv.Damage(), d.Lo
 // must be idle.
 func (d *Disk) Close() error {
 	err := errors.Join(d.State.Flush(), d.State.kv.Close(), d.Log.close())
-	if d.release != nil {
-		err = errors.Join(err, d.release())
+	for _, release := range d.releases {
+		err = errors.Join(err, release())
 	}
 	return err
 }

@@ -18,7 +18,7 @@ func OpenOn(fs vfs.FS, dir string, o Options) (*Disk, error) {
 	if err := f.claim(); err != nil {
 		return nil, err
 	}
-	return f.mount(&Witness{}, o)
+	return f.mount(Parts{Witness: &Witness{}}, o)
 }
 
 // DiscardOn is Discard on another file system.

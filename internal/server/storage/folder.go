@@ -43,33 +43,53 @@ func Open(dir, identity string) (*Disk, error) { return Options{}.Open(dir, iden
 // it must be the same at every start of this node, whichever copy of the folder it is given.
 func (o Options) Open(dir, identity string) (*Disk, error) {
 	var d *Disk
-	unlock, err := withLock(dir, func(f folder) error {
+	unlock, err := withLock(dir, func(f folder) (err error) {
 		f.fs = patientIf(f.fs, o.AwaitRoom)
-		witness, unmap, err := mapWitness(identity)
+		if o.WitnessDir == "" {
+			d, err = f.mountWitnessed(identity, nil, o)
+			return err
+		}
+		lasting, err := openWitnessFile(o.WitnessDir, dir, identity)
 		if err != nil {
 			return err
 		}
-		isMapped := witness != nil
-		if !isMapped {
-			witness, unmap = &Witness{}, func() error { return nil }
+		if d, err = f.mountWitnessed(identity, lasting, o); err != nil {
+			return errors.Join(err, lasting.Close())
 		}
-		if d, err = f.mount(witness, o); err != nil {
-			return errors.Join(err, unmap())
-		}
-		if isMapped {
-			d.Log.takeOverWitness(identity)
-		}
-		if err := d.Log.watchBirths(f); err != nil {
-			return errors.Join(err, d.Close(), unmap())
-		}
-		d.release = unmap
+		d.releases = append(d.releases, lasting.Close)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	unmap := d.release
-	d.release = func() error { return errors.Join(unmap(), unlock()) }
+	d.releases = append(d.releases, unlock)
+	return d, nil
+}
+
+// mountWitnessed asks all that can tell whether the folder is old. lasting may be nil.
+func (f folder) mountWitnessed(identity string, lasting LastingWitness, o Options) (*Disk, error) {
+	witness, unmap, err := mapWitness(identity)
+	if err != nil {
+		return nil, err
+	}
+	isMapped := witness != nil
+	if !isMapped {
+		witness, unmap = &Witness{}, func() error { return nil }
+	}
+	d, err := f.mount(Parts{Witness: witness, Lasting: lasting}, o)
+	if err != nil {
+		return nil, errors.Join(err, unmap())
+	}
+	d.releases = append(d.releases, unmap)
+	if isMapped {
+		d.Log.takeOverWitness(identity)
+	}
+	if err = d.Log.watchBirths(f); err == nil {
+		err = d.Log.SwitchWitness()
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
 	return d, nil
 }
 
@@ -156,8 +176,8 @@ func (f folder) makeDirs() error {
 	return errors.Join(f.fs.MkdirAll(f.join(logDir), 0o700), f.fs.MkdirAll(f.join(stateDir), 0o700), f.Sync())
 }
 
-// mount tries again when a try itself meets damage, which the next one then repairs.
-func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
+// mount tries again when a try itself meets damage, which the next one then repairs. It adds its own Parts to the witnesses.
+func (f folder) mount(witnesses Parts, o Options) (*Disk, error) {
 	const maxTries = 5
 	f.fs = &zeroingFS{FS: f.fs}
 	if err := f.prepare(); err != nil {
@@ -176,7 +196,7 @@ func (f folder) mount(witness *Witness, o Options) (*Disk, error) {
 		kv := newHistories(newPebble(f.sub(stateDir), found, o.withDefaults().CacheBytes), o)
 		kv.cacheFilled, kv.markFormat = o.CacheFilled, func() error { return f.mark(formatMarkerOf(formatVersion)) }
 		kv.enabled.Store(hasHistories)
-		d, err := f.mountWith(kv, witness, o, keptBefore)
+		d, err := f.mountWith(kv, witnesses, o, keptBefore)
 		repairable := errors.Is(err, ErrDamaged) && !errors.Is(err, ErrBeyondRepair)
 		if !repairable || try == maxTries {
 			return d, err
@@ -216,11 +236,12 @@ func (f folder) prepare() error {
 	return err
 }
 
-func (f folder) mountWith(kv *histories, witness *Witness, o Options, keptBefore Kept) (*Disk, error) {
+func (f folder) mountWith(kv *histories, p Parts, o Options, keptBefore Kept) (*Disk, error) {
 	if err := kv.open(f.sub(damagedDir).sub(originalsDir)); err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
-	d, err := Mount(Parts{Dir: f.sub(logDir), KV: kv, Witness: witness, Random: random}, o)
+	p.Dir, p.KV, p.Random = f.sub(logDir), kv, random
+	d, err := Mount(p, o)
 	if err != nil {
 		return nil, err
 	}

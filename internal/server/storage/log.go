@@ -39,7 +39,9 @@ type Log struct {
 	id           uint64
 	witnessed    bool
 	contradicted bool
-	copied       bool // See birth.go.
+	copied       bool     // See birth.go.
+	lasting      *lasting // May be nil.
+	sumBeforeEnd uint64   // At Open, of the frame before the last.
 	// Damage took records that no summary made up for, so positions or hard states may be missing.
 	incomplete bool
 	droppedEnd bool // Open dropped a last frame that was not proved to be torn.

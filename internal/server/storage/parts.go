@@ -8,7 +8,8 @@ type Parts struct {
 	Dir     Dir
 	KV      KV
 	Witness *Witness
-	Random  func() uint64 // Users must not be able to predict it.
+	Lasting LastingWitness // May be nil.
+	Random  func() uint64  // Users must not be able to predict it.
 }
 
 // Dir is the log's folder. A change to its names is durable only after Sync.

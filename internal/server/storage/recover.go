@@ -118,7 +118,7 @@ func (r *recovery) run(numbers []uint32) error {
 func (r *recovery) findOldest(numbers []uint32) (uint32, error) {
 	for _, n := range slices.Backward(numbers) {
 		probe := recovery{Log: newLog(Parts{Dir: r.writer.dir, Witness: r.writer.witness}, r.options), data: r.data, found: map[uint32]error{}}
-		probe.segments = []*segment{{number: n}}
+		probe.segments, probe.lasting = []*segment{{number: n}}, r.lasting
 		err := probe.load(probe.active())
 		if err == nil {
 			probe.id, _ = openingOf(probe.data, n, r.id)
@@ -274,7 +274,8 @@ func (r *recovery) takeSuspects(n int) error {
 func (r *recovery) take(s *segment, frame logBlock, apply func(*segment, logBlock) error) error {
 	r.checkChain(s, frame)
 	r.frames++
-	r.writer.sum = frame.sum()
+	r.writer.sum, r.sumBeforeEnd = frame.sum(), frame.prev()
+	r.writer.lastAt = location{segment: s.number, offset: uint32(frame.offset())}
 	s.size = max(s.size, frame.offset()+int64(len(frame)))
 	return apply(s, frame)
 }
@@ -299,7 +300,7 @@ func (r *recovery) judgeEnd() error {
 	if n == 0 {
 		return nil
 	}
-	x, witness := r.suspects[n-1], r.writer.witness
+	x, witness := r.suspects[n-1], r.witnessOfEnd()
 	isInActive := x.segment == r.active()
 	wasSynced := !isInActive || x.frame.offset() == 0 || witness.hasSynced(x.frame.sum())
 	wasTorn := witness.writing.Load() == x.frame.sum() || witness.names(x.frame.prev())

@@ -33,11 +33,14 @@ func (f folder) openUncached(name string) (*uncachedFile, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	bypassCache(file, true)
-	// Such reads need a buffer that starts and ends at a sector's bound.
-	length := min(chunkSize, (size/sectorSize+1)*sectorSize)
+	return &uncachedFile{file: file, size: size, buffer: alignedSectors(min(chunkSize, (size/sectorSize+1)*sectorSize))}, nil
+}
+
+// alignedSectors returns a buffer that starts at a sector's bound, as I/O past the page cache needs.
+func alignedSectors(length int64) []byte {
 	room := make([]byte, length+sectorSize)
 	skip := -uintptr(unsafe.Pointer(&room[0])) % sectorSize
-	return &uncachedFile{file: file, size: size, buffer: room[skip:][:length]}, nil
+	return room[skip:][:length]
 }
 
 // next returns the next bytes, which are valid until the next call, or none at the end.

@@ -77,8 +77,11 @@ type writer struct {
 	afterWitness func() // It follows each store into the witness.
 	afterWrite   func(segment uint32) error
 	segmentSize  int64
+	lasting      *lasting // Nil until SwitchWitness, and without one.
+	logID        uint64
 
 	segment  *segment // Where the last frame went,
+	lastAt   location // where it began,
 	end      int64    // where it ended,
 	sum      uint64   // and its sum.
 	fileSize int64
@@ -94,6 +97,7 @@ func (wr *writer) write(w *Write, witness *Witness) error {
 	}
 	sum := finishFrame(frame, frameHeader{salt: w.segment.salt, offset: uint32(w.offset), prev: wr.sum})
 	finishOutline(w.blocks[w.frameSize:], frame)
+	wr.lasting.prepare()
 	witness.expect(sum)
 	wr.afterWitness()
 	end := w.offset + int64(len(w.blocks))
@@ -108,6 +112,10 @@ func (wr *writer) write(w *Write, witness *Witness) error {
 	witness.confirm(sum)
 	wr.afterWitness()
 	wr.segment, wr.end, wr.sum = w.segment, end, sum
+	wr.lastAt = location{segment: w.segment.number, offset: uint32(w.offset)}
+	if err := wr.lasting.advance(wr.stamp()); err != nil {
+		return err
+	}
 	if err := errors.Join(wr.afterWrite(w.segment.number), wr.retire(w.dropped)); err != nil {
 		return err
 	}

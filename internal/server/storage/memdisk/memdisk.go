@@ -22,6 +22,7 @@ type Disk struct {
 	dir     dir
 	store   store
 	witness storage.Witness
+	lasting *Lasting // For the next process. May be nil.
 	random  rand.PCG
 	copying sync.Mutex // Copying a tree changes it, and parallel tests clone one disk.
 
@@ -47,7 +48,18 @@ func (d *Disk) Open(o storage.Options) (*storage.Disk, error) {
 	p := &process{d}
 	d.process = p
 	d.store.open()
-	return storage.Mount(storage.Parts{Dir: openDir{p}, KV: openStore{p}, Witness: &d.witness, Random: d.random.Uint64}, o)
+	parts := storage.Parts{Dir: openDir{p}, KV: openStore{p}, Witness: &d.witness, Random: d.random.Uint64}
+	if d.lasting != nil {
+		parts.Lasting = openLasting{p, d.lasting}
+	}
+	disk, err := storage.Mount(parts, o)
+	if err == nil {
+		err = disk.Log.SwitchWitness()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return disk, nil
 }
 
 // Kill ends the process, as kill -9 does. The state loses a suffix of its unflushed writes. The

@@ -1,0 +1,56 @@
+# A witness that outlasts a power cut
+
+## The problem
+
+The witness in `/dev/shm` is gone after a reboot, so the node had to hear from every peer ([J14](bugs/J14-reboot-beside-a-dead-node.md)). With one node dead, a clean reboot of another left none of 12 partitions serving.
+After a power cut, two sound nodes served nothing until the third came, 15 s later. J14's file shows that the peers cannot stand in for the witness.
+
+A model that studied the failure recalled that etcd, CockroachDB and TigerBeetle trust any disk that passes its checksums. It proposed a setting that does so, or a witness outside the machine. The first gives up the rule for old disks.
+
+## Why it cannot be free
+
+Take two runs. In one, the power fails just before frame *n* is synced. In the other, the disk is imaged at that moment, the node acknowledges *n*, the power fails, and the image is put back.
+The disk is the same in both, and the node must serve in the first and wait in the second. So something off that disk must have changed durably *before* the acknowledgement.
+The peers are no such place: the only one that has *n* may be the one that is away.
+
+| The witness is written | A write takes | After a power cut | Verdict |
+| --- | --- | --- | --- |
+| Never | T0 | It waits. | The default |
+| At each start | The same | An image from the same run passes. | Unsafe; a planted bug |
+| Every few ms, in the background | The same | An image from the last few ms passes. | Unsafe |
+| At a start and at a clean stop | The same | It waits. | Safe and free, but only for an orderly reboot |
+| Beside each frame | T4 | It names *n* and the log lacks that, in both runs above. To serve is unsafe, and to wait is common under load. | No |
+| Beside each frame, with the frame's bytes | At least T4 | The log is mended from it. | Safe. But payloads would lie on a second disk, out of erasure's reach, and recovery would have a second source. Not built. |
+| After each frame | T1 | It serves. | Safe |
+| After each frame, and after a read | T2 | It serves, and a machine that went back with its memory stops. | Safe; built first |
+| The same, with the read during the log's write | T3 | The same | Chosen |
+| The same, but a commit that all replicas have synced does not wait for it | Not measured | It serves. | It would hide the cost while all are well, but needs two kinds of acknowledgement in Raft. Not built. |
+
+METHOD
+
+My first plan was the write beside each frame, with the two sums that the witness in memory has. That one is safe only because it is told again, for nothing, before the acknowledgement.
+
+## The rules
+
+- A log that ends in the stamped frame, or in the next, has lost nothing. In the second case the stamp is moved before the node may act on that frame.
+- A stamp at or beyond the log's last frame, with another sum, shows an old disk. If most disks are so, the partition is held, which also narrows [J32](bugs/J32-two-copies-go-back-across-a-reboot.md).
+- A stamp further behind proves nothing. The node has run without it.
+- The stamp also tells a torn last frame from a damaged one. Otherwise the replica would wait for its peers' word on that frame.
+- The file is read during each write of the log, and must still have the last stamp. That stops a process which has woken from a snapshot with its memory.
+- I first had one slot, and then saw that a snapshot between that read and the store would overwrite the evidence. Two slots, written in turn, leave a later stamp for the next read. Both must be intact, or damage to the newer would leave the older to vouch for an image.
+
+## A witness that was left behind
+
+An operator stops a node, images it, runs it without `--witness`, and later puts the image and the flag back. The stamp names that image exactly.
+A note in the folder could refuse the start without the flag, but 0.8.0 would ignore it. So a node with a lasting witness keeps the one in memory empty.
+Any start without the lasting one then has no proof, and takes a new [start number](old-processes.md) that all its peers store. They ignore the image, which has the old number.
+
+## Results
+
+RESULTS
+
+## What is left
+
+- If both disks are rolled back together by blocks, every byte and birth time agrees. No node can notice that, so the manual says where a witness may lie.
+- A leader that went back with its memory can answer reads until its first write ([RC3](bugs/RC3-snapshots-with-memory.md)).
+- The Helm chart has no second volume for a witness.
