@@ -30,7 +30,18 @@ A reserve does not help against another program that fills the disk, and a balla
 
 ## Results
 
-RESULTS
+Three nodes of one core had ext4 disks of 700 MiB, so a reserve of 67 MiB, under 2,000 effects a second. All audits were clean, and no healthy attempt was fenced.
+
+| Script | Before | After |
+| --- | --- | --- |
+| `full_disk.py`: 40 MiB are left | 20 exits, and nothing served | No exit. New tasks stopped at once, and new steps 1.6 s later. 26 MiB were still free after 45 s. |
+| `no_room_at_all.py`: a program takes every byte, again and again, and each node is restarted twice | Not run | No exit, and metrics throughout. Every replica took part 0.5 s after room was made. |
+| The same on one disk | Not run | The cluster served throughout, with a p99 of 34 ms against 29 before the fault. |
+
+In the last run the restarted node logged that its disk lacked acknowledged entries, in three groups that it had led, and forced an election in each.
+That check guesses from the term of the log's last entry, and the full disk had probably stored none of the new term. I did not confirm that.
+
+800 seeds of the simulator with full disks passed.
 
 ## What is left
 

@@ -15,18 +15,19 @@ The peers are no such place: the only one that has *n* may be the one that is aw
 
 | The witness is written | A write takes | After a power cut | Verdict |
 | --- | --- | --- | --- |
-| Never | T0 | It waits. | The default |
+| Never | 182 µs | It waits. | The default |
 | At each start | The same | An image from the same run passes. | Unsafe; a planted bug |
 | Every few ms, in the background | The same | An image from the last few ms passes. | Unsafe |
 | At a start and at a clean stop | The same | It waits. | Safe and free, but only for an orderly reboot |
-| Beside each frame | T4 | It names *n* and the log lacks that, in both runs above. To serve is unsafe, and to wait is common under load. | No |
-| Beside each frame, with the frame's bytes | At least T4 | The log is mended from it. | Safe. But payloads would lie on a second disk, out of erasure's reach, and recovery would have a second source. Not built. |
-| After each frame | T1 | It serves. | Safe |
-| After each frame, and after a read | T2 | It serves, and a machine that went back with its memory stops. | Safe; built first |
-| The same, with the read during the log's write | T3 | The same | Chosen |
+| Beside each frame | 278 | It names *n* and the log lacks that, in both runs above. To serve is unsafe, and to wait is common under load. | No |
+| Beside each frame, with the frame's bytes | At least 278 | The log is mended from it. | Safe. But payloads would lie on a second disk, out of erasure's reach, and recovery would have a second source. Not built. |
+| After each frame | 392 | It serves. | Safe |
+| After each frame, and after a read | 425 | It serves, and a machine that went back with its memory stops. | Safe; built first |
+| The same, with the read during the log's write | 379 | The same | Chosen |
 | The same, but a commit that all replicas have synced does not wait for it | Not measured | It serves. | It would hide the cost while all are well, but needs two kinds of acknowledgement in Raft. Not built. |
 
-METHOD
+The times are medians of five runs of `BenchmarkAWriteWithALastingWitness`, on a busy shared machine. The runs of one option differed by up to 40%, so the read's cost, and its overlap, are within the noise.
+The witness lay on the log's own disk, for lack of a second. So a witness as fast as the log doubles a write, and the best safe design would still add about half.
 
 My first plan was the write beside each frame, with the two sums that the witness in memory has. That one is safe only because it is told again, for nothing, before the acknowledgement.
 
@@ -47,7 +48,15 @@ Any start without the lasting one then has no proof, and takes a new [start numb
 
 ## Results
 
-RESULTS
+Three nodes of one core ran under 2,000 effects a second. The witnesses lay on a fourth ext4 disk, which also lost its unsynced writes in a power cut. All audits were clean.
+
+| Script in `test/failures` | Before | With `--witness` |
+| --- | --- | --- |
+| `second_fault.py`: a reboot beside a dead node | Down until an operator acted | All partitions served in 1.0 s. |
+| `power_cut.py`: the third node is 15 s late | Down for 16.4 s | They served in 1.3 s. |
+| `rolled_back.py`: a disk is put back by blocks | Not run | No partition served until the absent node returned. |
+
+800 seeds of the simulator with witnesses passed, with 2,060 disks rolled back. In a third of them, some starts lack the witness. Four planted bugs are caught, two of them by the first seed.
 
 ## What is left
 
