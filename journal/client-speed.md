@@ -190,6 +190,7 @@ The noise is as large as most steps, so I also counted: a step ran 11,400 byteco
 | Fewer promises (91f16e52) | 383, 408 → 363, 369 | 105 → 63 a step |
 | A call is hashed only if need be (fd0cc8c4) | 363, 369 → 413, 415 | No gain that I could measure |
 | Large objects are literals (790614ea) | 335, 390 → 254, 268 | 76 → 62 KB allocated a step |
+| The answers of one turn of the network thread share a message | 336, 352, 345, 286 → 301, 361, 305, 265 | 9 to 29% more steps in each pair, on this release's nodes. It came after the quiet machine's runs. |
 
 An earlier try at crossing as bytes had lost, with the library's coder. `wire.ts` walks only the fields that are set. It encodes a Begin in 2.9 µs against 16.5, and decoded its answer in 4.9 against 6.8.
 Its first version began each message as a spread of a blank one, which V8 makes a hash table. That was 8.8 KB a step, so it now compiles a literal, or uses the library where that is forbidden.
@@ -197,7 +198,7 @@ A test holds it to the library on every field.
 
 ## Where the rest goes
 
-These are shares of the profiles on the busy machine, before the last change of each table. A step's floor is the coding of its two requests and answers: 15 to 20 µs in either language, by the times of each alone.
+These are shares of profiles that were taken on the busy machine while the changes were made. A step's floor is the coding of its two requests and answers: 15 to 20 µs in either language, by the times of each alone.
 
 | Python, asyncio | Share | What could be done |
 | --- | --- | --- |

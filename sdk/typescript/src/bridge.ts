@@ -55,7 +55,7 @@ export class Bridge {
   ) {
     const { port1, port2 } = new MessageChannel();
     this.#port = port1;
-    const post = batching(port1);
+    const post = batching(port1, queueMicrotask); // The caller's code may block this thread next.
     this.#post = (request) => (this.#putOff ? this.#putOff.push(() => post(request)) : post(request));
     port1.on("message", (notices: Notice[]) => this.#hear(notices)).unref();
     const leave = joinNetworkThread({ settings, port: port2 }, (error) => {

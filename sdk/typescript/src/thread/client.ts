@@ -23,7 +23,7 @@ export class Client {
     private readonly settings: Settings,
     private readonly port: MessagePort,
   ) {
-    this.#post = batching(port);
+    this.#post = batching(port, globalThis.setImmediate); // The answers of all the nodes that have spoken share a message.
     this.#cluster = new Cluster(settings);
     this.#renewer = new Renewer(this.#cluster, (lease) => this.#post({ kind: "fenced", lease }));
     this.#post({ kind: "started" });

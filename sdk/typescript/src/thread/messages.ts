@@ -73,15 +73,15 @@ export type Notice = Reply | { kind: "fenced"; lease: number } | { kind: "starte
 /** With whole batches, each thread would idle until the other had dealt with every caller. See journal/client-speed.md. */
 const MOST_IN_BATCH = 16;
 
-/** Returns a function that posts what it is given in one turn of the event loop in few messages. */
-export function batching(port: MessagePort): (item: Request | Notice) => void {
+/** Returns a function that posts what it is given in few messages, the last once `later` has called back. */
+export function batching(port: MessagePort, later: (flush: () => void) => unknown): (item: Request | Notice) => void {
   let batch: unknown[] = [];
   const flush = () => {
     if (batch.length > 0) port.postMessage(batch);
     batch = [];
   };
   return (item) => {
-    if (batch.push(item) === 1) queueMicrotask(flush);
+    if (batch.push(item) === 1) later(flush);
     else if (batch.length === MOST_IN_BATCH) flush();
   };
 }
