@@ -1696,7 +1696,7 @@ type BeginRequest struct {
 	// With if_differs KEEP or KEEP_OR_SWAP, any call in the same slot will do.
 	Claim *ClaimRequest `protobuf:"bytes,100,opt,name=claim,proto3" json:"claim,omitempty"`
 	// In place of claim, for a call that must wait for its guard. It is compared in that way, and is never granted.
-	// A call that is priced from its needs sets dry.needs_only. Its amount is then not compared, nor its request if it has none.
+	// A call that is priced from its needs sets dry.needs_only. Its amount is then not compared. If it has no request yet, the step needs an input.
 	Compare *ClaimRequest `protobuf:"bytes,102,opt,name=compare,proto3" json:"compare,omitempty"`
 	// Journaled for the new attempt, as with revise. The answer's decisions show whether they were.
 	Decisions []*Decision `protobuf:"bytes,101,rep,name=decisions,proto3" json:"decisions,omitempty"`
@@ -2619,7 +2619,9 @@ type ClaimRequest struct {
 	Rollback bool `protobuf:"varint,121,opt,name=rollback,proto3" json:"rollback,omitempty"` // Only with RELEASE: as in a Resolve.
 	// The client raises seq whenever it asks again after a refusal, even one that may pass. So no late copy of a refused claim
 	// is granted. From cluster level 7 on.
-	RaisesSeq     bool `protobuf:"varint,122,opt,name=raises_seq,json=raisesSeq,proto3" json:"raises_seq,omitempty"`
+	RaisesSeq bool `protobuf:"varint,122,opt,name=raises_seq,json=raisesSeq,proto3" json:"raises_seq,omitempty"`
+	// A model that was briefed on what stands has chosen the call. Like a turn's, it is judged by that, and gets no earlier attempt's answer.
+	ByModel       bool `protobuf:"varint,123,opt,name=by_model,json=byModel,proto3" json:"by_model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2902,6 +2904,13 @@ func (x *ClaimRequest) GetRollback() bool {
 func (x *ClaimRequest) GetRaisesSeq() bool {
 	if x != nil {
 		return x.RaisesSeq
+	}
+	return false
+}
+
+func (x *ClaimRequest) GetByModel() bool {
+	if x != nil {
+		return x.ByModel
 	}
 	return false
 }
@@ -6863,7 +6872,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xa0\n" +
+	"\x0fReleaseResponse\"\xbb\n" +
 	"\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
@@ -6904,7 +6913,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\ain_loop\x18x \x01(\bR\x06inLoop\x12\x1a\n" +
 	"\brollback\x18y \x01(\bR\brollback\x12\x1d\n" +
 	"\n" +
-	"raises_seq\x18z \x01(\bR\traisesSeq\"6\n" +
+	"raises_seq\x18z \x01(\bR\traisesSeq\x12\x19\n" +
+	"\bby_model\x18{ \x01(\bR\abyModel\"6\n" +
 	"\x06Priced\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xa4\x01\n" +

@@ -603,6 +603,7 @@ func (m *ClaimRequest) CloneVT() *ClaimRequest {
 	r.InLoop = m.InLoop
 	r.Rollback = m.Rollback
 	r.RaisesSeq = m.RaisesSeq
+	r.ByModel = m.ByModel
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2983,6 +2984,9 @@ func (this *ClaimRequest) EqualVT(that *ClaimRequest) bool {
 		return false
 	}
 	if this.RaisesSeq != that.RaisesSeq {
+		return false
+	}
+	if this.ByModel != that.ByModel {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6640,6 +6644,18 @@ func (m *ClaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ByModel {
+		i--
+		if m.ByModel {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.RaisesSeq {
 		i--
@@ -11458,6 +11474,9 @@ func (m *ClaimRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.RaisesSeq {
+		n += 3
+	}
+	if m.ByModel {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -18163,6 +18182,26 @@ func (m *ClaimRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RaisesSeq = bool(v != 0)
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByModel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByModel = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32854,6 +32893,26 @@ func (m *ClaimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RaisesSeq = bool(v != 0)
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByModel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByModel = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,7 +2,10 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+
+	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/wire"
@@ -10,6 +13,21 @@ import (
 
 // The result of a step of one call is that call's receipt. A job that comes again for 450 must not be handed the receipt for 300,
 // so its Begin says which call it would make.
+
+// cannotCompare reports whether a Begin says too little of its call to tell it from another. It is refused in its first run, and not only once it has finished.
+func (t rulebook) cannotCompare(r *v1.BeginRequest) bool {
+	c := r.Compare
+	return c.GetDry().GetNeedsOnly() && len(c.Request) == 0 && len(r.Input) == 0 && !keeps(c) && !followsUp(c) && !c.StandsAlone && t.env.Level >= wire.StatedLevel
+}
+
+func (x *call) refuseUncompared() *v1.Result {
+	return x.errorf(connect.CodeInvalidArgument, "a request that is worked out from its needs cannot be compared with a finished step's call; "+
+		"give the step an input that says what its job is")
+}
+
+func keeps(r *v1.ClaimRequest) bool {
+	return r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP || r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP
+}
 
 // refuseOtherCall is for a Begin that has found its step finished. It is nil if the result will do.
 func (x *call) refuseOtherCall(r *v1.BeginRequest) *v1.Result {
@@ -70,9 +88,51 @@ func (t rulebook) answersCall(part *claim, r *v1.ClaimRequest, step string) bool
 		}
 		return isOfSale && part.hasKey(r.Terms) && part.wasAskedFor(r)
 	}
-	keeps := r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP || r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP
-	if amends(r) { // Its total and its intent may have been worked out from its own change.
-		return keeps || payload
+	if !t.followsAlike(part, r) || part.stepName == step && r.IfDiffers != v1.IfDiffers_IF_DIFFERS_KEEP && (!t.needsAlike(part, r) || addsStakes(part, r)) {
+		return false
 	}
-	return part.heldSlot() == slotOf(r.Intent) && (keeps || payload && amount)
+	if amends(r) { // Its total and its intent may have been worked out from its own change.
+		return keeps(r) || payload
+	}
+	return part.heldSlot() == slotOf(r.Intent) && (keeps(r) || payload && amount)
+}
+
+// followsAlike is false if a claim would change an effect that a part has left alone. A job that looks up what stands names the part itself, or its successor.
+func (t rulebook) followsAlike(part *claim, r *v1.ClaimRequest) bool {
+	named := t.findClaimByText(r.Follows.GetToken())
+	return named == nil || t.graph.lineageOf(named.at) == t.graph.lineageOf(part.at) || !amends(r) && !t.heir(named).state.holds()
+}
+
+// needsAlike reports whether a claim's needs would have named the effects that a part was made for. It is true if either has none.
+func (t rulebook) needsAlike(part *claim, r *v1.ClaimRequest) bool {
+	var had []*claim
+	for _, at := range t.partsNeededAtGrant(part) {
+		had = append(had, t.claimAt(at))
+	}
+	if len(had) == 0 || len(r.Needs) == 0 {
+		return true
+	}
+	named := map[offset]bool{} // By lineage, so that a room stands for the one that it has replaced.
+	for _, c := range had {
+		named[t.graph.lineageOf(c.at)] = false
+	}
+	for _, need := range r.Needs {
+		meant := []*claim{t.findClaimByText(need.Token)}
+		if need.Intent != nil { // What has been booked since is no sign of another job.
+			wanted := slotOf(need.Intent)
+			meant = slices.DeleteFunc(slices.Concat(had, t.firstHolders(&wanted, MaxNeeds)), func(c *claim) bool {
+				return !c.overlaps(&wanted) || c.commitSeq == 0 || c.commitSeq >= part.commitSeq || c.at >= part.at || c.at == t.graph.at(part.at).follows
+			})
+		}
+		if len(meant) == 0 || meant[0] == nil {
+			return false
+		}
+		for _, c := range meant {
+			if _, was := named[t.graph.lineageOf(c.at)]; !was {
+				return false
+			}
+			named[t.graph.lineageOf(c.at)] = true
+		}
+	}
+	return !slices.Contains(slices.Collect(maps.Values(named)), false)
 }

@@ -18,6 +18,9 @@ func (x *call) beginJoined(r *v1.BeginRequest) *v1.Result {
 	if r.Claim == nil && r.Compare == nil {
 		return x.beginOnTurn(r)
 	}
+	if x.cannotCompare(r) {
+		return x.refuseUncompared()
+	}
 	isFirst := x.findStep(r.Step) == nil
 	return x.wording(func() *v1.Result {
 		result := x.beginOnTurn(r)

@@ -35,16 +35,26 @@ func (x *call) noteRefusal(r *v1.ClaimRequest, v *claimVerdict) {
 
 // refuseIfLateCopy keeps a copy of a refused claim from being granted, and from cancelling its base. It is the last test, so
 // that the first refusal is given again for as long as it holds.
-func (v *claimVerdict) refuseIfLateCopy(r *v1.ClaimRequest) (refused bool) {
-	if (v.ruling == claimGranted || v.ruling == claimCancelsFirst) && v.step.hasRefused(r) {
+func (t rulebook) refuseIfLateCopy(r *v1.ClaimRequest, v *claimVerdict, wasRefused bool) (refused bool) {
+	if (v.ruling == claimGranted || v.ruling == claimCancelsFirst) && (wasRefused || t.precedesCancel(r, v)) {
 		v.ruling = claimRefusedBefore
 	}
 	return v.ruling == claimRefusedBefore
 }
 
+// precedesCancel reports whether a claim was sent before its attempt cancelled the effect that had its slot. A copy of it may have been handed that.
+func (t rulebook) precedesCancel(r *v1.ClaimRequest, v *claimVerdict) bool {
+	isLater := func(h highestSeq) bool { return h.seq > r.Seq }
+	if !r.RaisesSeq || r.Seq == 0 || r.Dry != nil || r.Turn != nil || t.env.Level < wire.StatedLevel || !slices.ContainsFunc(v.step.seqs, isLater) {
+		return false
+	}
+	gone := t.lastGone(&v.slot)
+	return gone != nil && r.Seq < v.step.seq(gone)
+}
+
 // refuseLateCopy has the caller ask anew, if it never heard the first refusal and is still waiting.
 func (x *call) refuseLateCopy() *v1.Result {
-	result := x.refuse(v1.Reason_REASON_CONFLICT, nil, "a copy of this claim was refused; to ask again, raise its seq")
+	result := x.refuse(v1.Reason_REASON_CONFLICT, nil, "a copy of this claim was refused or came before a cancel; to ask again, raise its seq")
 	result.GetError().Refusal.MayPass = true
 	return result
 }
