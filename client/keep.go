@@ -42,3 +42,10 @@ func (a *Attempt) refuseSecondCall(e *Effect, answer *v1.ClaimResponse) error {
 	}
 	return nil
 }
+
+func (a *Attempt) hasAnswered(token string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_, answered := a.tokens.firstCalls[token]
+	return answered
+}

@@ -57,3 +57,13 @@ func aRetryIsDeclinedTheItemThatItsStepChoseAnotherFor(tr *trip) {
 	}
 	equal(tr, "calls", batches+tr.a.called(), 2)
 }
+
+func aSecondCallInOneSlotIsNotMadeGoodByTheFirst(tr *trip) {
+	for _, policy := range []client.Policy{client.Refuse, client.Keep} {
+		a := tr.begin(tr.step("mail"))
+		tr.perform(a, tr.mail("welcome", policy))
+		_, err := a.Perform(tr.ctx, tr.mail("invoice", policy))
+		wantErr(tr, err, client.ErrDiffers)
+		wantErr(tr, a.Finish(tr.ctx, nil), client.ErrUnmet)
+	}
+}

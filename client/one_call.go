@@ -13,6 +13,9 @@ import (
 //
 // If the step has finished with another effect than this one, the error is ErrDiffers, unless IfDiffers keeps that effect.
 func (c *Client) Perform(ctx context.Context, s Step, e Effect) ([]byte, error) {
+	if err := e.validate(); err != nil && len(s.Input) == 0 { // Nothing could tell it from a finished step's call.
+		return nil, err
+	}
 	if e.Finish == nil {
 		e.Finish = func(receipt []byte) []byte { return receipt }
 	}

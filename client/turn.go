@@ -124,7 +124,7 @@ func (a *Attempt) performTurnCall(ctx context.Context, call TurnCall, ref *v1.Tu
 func (o *outcomes) unmade(call TurnCall, err error) {
 	switch {
 	case call.Effect != nil:
-		o.performed(call.Effect, Performed{}, err)
+		o.performed(call.Effect, Performed{}, err, nil)
 	case call.Cancel != "":
 		o.cancelled(call.Cancel, err)
 	}

@@ -30,6 +30,16 @@ def test_a_second_different_call_is_refused_in_the_first_run_and_in_its_retry(cl
     assert hotel.standing() == ["on it"]
 
 
+@pytest.mark.parametrize("policy", ["refuse", "keep"])
+def test_the_first_call_does_not_make_the_second_good(ledger, task, send, policy):
+    attempt = ledger.begin(task, "notify")
+    send(attempt, "on it", policy)
+    with pytest.raises(il.Differs):
+        send(attempt, "done", policy)
+    with pytest.raises(il.Unmet):
+        attempt.finish()
+
+
 def test_a_retry_keeps_one_other_choice_and_no_second(client, task, send):
     send(client.begin(task, "notify"), "on it")
     retry = client.begin(task, "notify", takeover=True)
@@ -41,7 +51,7 @@ def test_a_retry_keeps_one_other_choice_and_no_second(client, task, send):
 
 def test_a_batch_refuses_only_the_item_that_would_be_dropped(ledger, task, hotel, send):
     items = [il.Item(intent, request="done", if_differs="keep") for intent in (MAIL, il.Intent("sms"))]
-    with ledger.begin(task, "notify") as attempt:
+    with ledger.begin(task, "notify", allow_undone=True) as attempt:
         send(attempt, "on it")
         ends = attempt.perform_all(items, lambda grants: list(map(hotel.book, grants)), provider=hotel.provider)
     assert [type(end) for end in ends] == [il.Differs, il.Performed]

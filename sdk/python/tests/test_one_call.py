@@ -84,15 +84,28 @@ def test_nor_to_another_call_that_is_priced_from_its_needs(ledger, task, hotel, 
         ledger.step(task, "pay").call(pay, "amex")
 
 
-def test_a_request_that_comes_from_the_needs_is_compared_by_its_slot(ledger, task, hotel):
-    def confirm(guest):
+def test_a_request_that_comes_from_the_needs_takes_an_input_and_is_compared_by_its_slot(ledger, task, hotel):
+    def confirm(guest, job="confirm"):
         terms = {"provider": hotel.provider, "needs": [ROOM], "request": lambda needs: needs[0].receipt}
-        return ledger.step(task, "mail").perform(il.Intent("mail", guest), lambda g: hotel.book(g, guest), **terms)
+        step = ledger.step(task, "mail", input=job)
+        return step.perform(il.Intent("mail", guest), lambda g: hotel.book(g, guest), **terms)
 
     ledger.step(task, "hotel").perform(ROOM, hotel.book, provider=hotel.provider, request="a room")
+    with pytest.raises(il.Invalid, match="give the step an input"):
+        confirm("ann", job=None)
     assert confirm("ann") == confirm("ann") == "ann"
     with pytest.raises(il.Differs):
         confirm("bob")
+
+
+def test_a_call_that_cannot_be_worked_out_gets_no_receipt_without_an_input(ledger, task, hotel):
+    carts = {"a": "a room"}
+    book = il.protect(provider=hotel.provider, intent=ROOM, request=lambda room: carts[room])(hotel.book)
+    ledger.step(task, "hotel", input="a").call(book, "a")
+    carts.clear()
+    assert ledger.step(task, "hotel", input="a").call(book, "a") == "a"
+    with pytest.raises((KeyError, il.Invalid), match="`input`"):
+        ledger.step(task, "hotel").call(book, "b")
 
 
 def test_another_decorator_runs_before_the_claim(ledger, task, hotel):

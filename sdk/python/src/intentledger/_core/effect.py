@@ -19,8 +19,6 @@ class Effect:
     """With a `price`: as much of its claim as is known before its needs are."""
     maker: Maker | None = None
     """Its function, if the caller has not stated what the call is."""
-    by_model: bool = False
-    """A model's tool makes it, under an adapter."""
     view: str = ""
     """The view that it is held to, in place of its attempt's."""
     rejected: bool = False

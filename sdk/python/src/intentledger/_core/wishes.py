@@ -28,14 +28,17 @@ class Wishes:
         for token in tokens:
             self._first.setdefault(token, _Answered(None, differs=False))
 
+    def has_answered(self, token: str) -> bool:
+        return token in self._first
+
     def note(self, effect: Effect, answer: pb.ClaimResponse) -> Differs | None:
         """Gives the refusal of a second, different call. A model is told what was kept, so its call is not refused."""
-        if answer.claim is None or (effect.by_model and answer.differs):
-            return None
         r = effect.request
+        if answer.claim is None or (r.by_model and answer.differs):
+            return None
         call = hash((r.provider, r.tool, r.request, r.amount))
         first = self._first.setdefault(answer.claim.token, _Answered(call, answer.differs))
-        if effect.by_model or first.call == call or not (first.differs or answer.differs):
+        if r.by_model or first.call == call or not (first.differs or answer.differs):
             return None
         held = Claim(answer.claim)
         why = f"DIFFERS: {held.token} has answered another call of this attempt; give this call its own subject"
