@@ -134,7 +134,7 @@ func aFinishedStepRefusesAnotherPricedCall(t *trip) {
 	e.Intent, e.Price = &client.Intent{Kind: "deposit"}, func(client.Basis) ([]byte, int64, error) { return []byte("card"), 150, nil }
 	wantErr(t, pay("deposit", e), client.ErrInvalid) // Its Request is not what it would send, so no delivery could be compared by it.
 	e.Request = nil
-	wantErr(t, pay("deposit", e), client.ErrInvalid) // Nor by none, so its step needs an input.
+	wantErr(t, pay("deposit", e), client.ErrConflict) // Nor by none, so its step needs an input.
 	deposit := t.step("deposit")
 	deposit.Input = []byte("the job")
 	for range 2 {
@@ -142,4 +142,7 @@ func aFinishedStepRefusesAnotherPricedCall(t *trip) {
 		must(t, err)
 	}
 	wantErr(t, pay("pay", client.Effect{Intent: e.Intent, Provider: e.Provider, Call: e.Call}), client.ErrInvalid) // It has no request at all.
+	e = t.pricedPayment()
+	e.Currency = "no currency at all"
+	wantErr(t, pay("pay", e), client.ErrInvalid)
 }

@@ -65,7 +65,7 @@ func TestSpansJoinTheCallersTraceAndTheClaimKeepsItsID(t *testing.T) {
 		aroundCall = trace.SpanContextFromContext(ctx).SpanID()
 		return nil, nil
 	}
-	_, err := c.Run(ctx, client.Step{Task: "trip", Name: "hotel"}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+	_, err := c.Run(ctx, client.Step{Task: "trip", Name: "hotel", AllowUndone: true}, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
 		done, err := a.Perform(ctx, stay)
 		must(t, err)
 		equal(t, "the claim's trace", done.TraceId, root.SpanContext().TraceID().String())

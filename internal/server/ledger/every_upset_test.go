@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // In these parts of the exhaustive check, the world changes between a failed attempt and its retry.
@@ -302,4 +303,31 @@ func (s story) judgeAfterRollback(w *world, stated, isWhole bool) outcome {
 		return outcome{safe, "an unstated rollback's retry is refused, and the option is not named"}
 	}
 	return outcome{right, "it is told to state its rollback"}
+}
+
+// A step's book may lack a refusal: the attempt ran before the level rose, or its book was full. Its retry may be refused
+// and listed for that, but must not make a call that no run without a failure makes.
+func TestExhaustiveRetryWithAnIncompleteBookMakesNoOtherCall(t *testing.T) {
+	for name, limit := range map[string]func(*world){
+		"level 6":   func(w *world) { w.env.Level = wire.StatedLevel - 1 },
+		"full book": func(w *world) { w.env.Tuning.BookedCalls = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachStory(t, *everyCalls, func(s story, _ *worker, found *tally) {
+				calm := (&worker{world: newWorld(t, s.past, limit)}).run("s", s.program)
+				if !calm.finished() {
+					return
+				}
+				w := newWorld(t, s.past, limit)
+				s.failAt(w, failure{len(s.program), dies})
+				w.env.Level = wire.StatedLevel
+				_, last := s.retry(w)
+				o := judgeTruth(last)
+				if (o.class == right || o.class == safe) && !slices.Equal(w.sortedCalls(), calm.sortedCalls()) {
+					o = w.wrong("the providers get other calls")
+				}
+				found.add(o, w)
+			})
+		})
+	}
 }

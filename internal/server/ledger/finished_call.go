@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"connectrpc.com/connect/v2"
-
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/wire"
 )
@@ -21,7 +19,7 @@ func (t rulebook) cannotCompare(r *v1.BeginRequest) bool {
 }
 
 func (x *call) refuseUncompared() *v1.Result {
-	return x.errorf(connect.CodeInvalidArgument, "a request that is worked out from its needs cannot be compared with a finished step's call; "+
+	return x.refuse(v1.Reason_REASON_CONFLICT, nil, "a request that is worked out from its needs cannot be compared with a finished step's call; "+
 		"give the step an input that says what its job is")
 }
 

@@ -109,6 +109,16 @@ def test_a_retry_is_briefed_before_it_acts_and_need_not_repeat_anything(crashed,
     assert hotel.standing() == ["Harbour"]
 
 
+def test_a_model_that_asks_again_for_what_its_step_cancelled_books_it(agent, hotel):
+    def cancel(_):
+        return [("cancel_effect", {"token": next(iter(hotel.rooms))})]
+
+    with pytest.raises(Crash):
+        agent([book("Harbour")], cancel, crash)()
+    assert agent([book("Harbour")], "Booked.")().result == "Booked."
+    assert hotel.standing() == ["Harbour"]
+
+
 def test_a_retry_that_was_not_briefed_cannot_forget_a_booking(crashed, agent):
     with pytest.raises(il.Drift):
         agent("Nothing to do.")(brief=False)

@@ -91,7 +91,7 @@ def test_a_request_that_comes_from_the_needs_takes_an_input_and_is_compared_by_i
         return step.perform(il.Intent("mail", guest), lambda g: hotel.book(g, guest), **terms)
 
     ledger.step(task, "hotel").perform(ROOM, hotel.book, provider=hotel.provider, request="a room")
-    with pytest.raises(il.Invalid, match="give the step an input"):
+    with pytest.raises(il.Conflict, match="give the step an input"):
         confirm("ann", job=None)
     assert confirm("ann") == confirm("ann") == "ann"
     with pytest.raises(il.Differs):
@@ -106,6 +106,8 @@ def test_a_call_that_cannot_be_worked_out_gets_no_receipt_without_an_input(ledge
     assert ledger.step(task, "hotel", input="a").call(book, "a") == "a"
     with pytest.raises((KeyError, il.Invalid), match="`input`"):
         ledger.step(task, "hotel").call(book, "b")
+    with pytest.raises(il.Invalid):  # Only the ledger refuses this one.
+        ledger.step(task, "hotel").perform(ROOM, hotel.book, provider=hotel.provider, request="b", needs=["no token"])
 
 
 def test_another_decorator_runs_before_the_claim(ledger, task, hotel):

@@ -13,6 +13,7 @@ from langgraph.graph import START, MessagesState, StateGraph
 from scripted_agents import OpenAI, Pydantic
 
 import intentledger as il
+from intentledger._core import makers
 from intentledger.langgraph import run_graph, tool_node
 
 ROOM = il.Intent("lodging")
@@ -116,7 +117,8 @@ def test_a_factorys_tools_differ_by_their_requests(ledger, task, hotel):
 def test_two_definitions_with_one_name_do_not_pass_for_each_other(ledger, task, hotel):
     with ledger.begin(task, "book"):
         room = single_room_tool(hotel)("Harbour")
-    with pytest.raises(il.Invalid, match="another function"):
+    makers._makers.clear()  # The retry runs in another process.
+    with pytest.raises(il.Differs, match="another tool"):
         ledger.run(task, "book", lambda _: double_room_tool(hotel)("Harbour"))
     assert ledger.run(task, "book", lambda _: single_room_tool(hotel)("Harbour")) == room
 

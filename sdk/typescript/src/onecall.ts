@@ -23,7 +23,7 @@ export interface FirstCall {
 /** The `finish` of such a call. */
 export const itsReceipt = (receipt: unknown): unknown => receipt;
 
-/** Undefined if the effect has an error. */
+/** Undefined if the effect has an error, and the step's input can tell its jobs apart instead. */
 export function firstCallOf(life: Life, effect: Asked, kind: ProviderKind | undefined, traceId: string): FirstCall | undefined {
   if (life.observed) return undefined;
   try {
@@ -34,7 +34,8 @@ export function firstCallOf(life: Life, effect: Asked, kind: ProviderKind | unde
     claim.follows &&= Object.assign({ seq: 1n }, claim.follows);
     if (plan.price) return { effect, plan, compare: { ...claim, request: plan.request, dry: { needsOnly: true } } };
     return effect.before ? { effect, plan, compare: claim } : { effect, plan, claim };
-  } catch {
+  } catch (error) {
+    if (life.step.input === undefined && !life.standsAlone) throw error;
     return undefined; // The attempt meets it again, unless the step is done.
   }
 }

@@ -85,9 +85,17 @@ test("a finished step of one call hands its receipt to no other call that is pri
   assert.deepEqual([await ledger.call(step, pay, "visa"), await ledger.call(step, pay, "visa")], ["room-2", "room-2"]);
   await assert.rejects(ledger.call(step, pay, "amex"), { code: "differs" });
 
-  const mail = (subject: string) => ledger.perform({ ...step, step: "mail" }, { ...stay, intent: { kind: "mail", subject }, needs: [stay.intent], request: ({ total }: Basis) => total });
+  const mail = (subject: string, job: object = { input: "confirm" }) => ledger.perform({ ...step, step: "mail", ...job }, { ...stay, intent: { kind: "mail", subject }, needs: [stay.intent], request: ({ total }: Basis) => total });
+  await assert.rejects(mail("ann", {}), { code: "conflict", message: /give the step an input/ });
   assert.deepEqual([await mail("ann"), await mail("ann")], ["room-3", "room-3"]);
   await assert.rejects(mail("bob"), { code: "differs" });
+});
+
+test("a finished step of one call hands its receipt to no call with bad arguments", async () => {
+  const { step, stay } = await trip();
+  await ledger.perform(step, stay);
+  await assert.rejects(ledger.perform(step, { ...stay, inLoop: true }), { code: "invalid" });
+  await assert.rejects(ledger.perform(step, { ...stay, needs: ["no token"] }), { code: "invalid" }); // Only the ledger refuses this one.
 });
 
 test("a step of one call needs an input if its tool is wrapped", async () => {

@@ -62,6 +62,16 @@ for (const [first, second] of [["keep", "keep"], ["refuse", "keep"], ["keep_or_s
   });
 }
 
+for (const ifDiffers of ["refuse", "keep"] as const) {
+  test(`the first call in a slot does not make the second good (${ifDiffers})`, async () => {
+    const { step, stay } = await trip();
+    async function work(attempt: Attempt) {
+      for (const request of ["welcome", "invoice"]) await attempt.perform({ ...stay, request, ifDiffers }).catch(() => undefined);
+    }
+    await assert.rejects(ledger.run(step, work), { code: "unmet" });
+  });
+}
+
 test("a retry's effect is kept for only one of its calls, in whichever order they come", async () => {
   for (const requests of [["welcome", "invoice"], ["invoice", "welcome"], ["invoice", "reminder"]]) {
     const { hotel, step, stay } = await trip();
