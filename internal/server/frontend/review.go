@@ -66,6 +66,9 @@ func (v reviewService) Import(ctx context.Context, r *v1.ImportRequest) (*v1.Imp
 		return nil, connectError(refused)
 	}
 	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Import{Import: r}, TokenIsShared: other != nil})
+	if reserve := ledger.ReserveComposedName(ledger.Key{Namespace: requestOf(ctx).who.ledgerNamespace(), Name: r.Task}); reserve != nil && err == nil {
+		_, err = v.s.command(ctx, reserve)
+	}
 	return reply.GetImport(), err
 }
 

@@ -128,6 +128,8 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.refuseOverFullBook(s)
 	case claimPaused:
 		return x.refusePaused(r, v.pause)
+	case claimInGap:
+		return x.refuseInGap(v)
 	case claimMisstated:
 		return x.refuseMisstated(v)
 	case claimStoppedByAccount:

@@ -130,6 +130,9 @@ func closingWords(cancel bool) string {
 }
 
 func (x *call) refuseClosed() *v1.Result {
+	if cl := x.closure; cl.actor == spellingActor && cl.note != "" {
+		return x.refuse(v1.Reason_REASON_CLOSED, nil, "%+q is another task's name in Unicode's form NFC: %s", x.key.Name, cl.note)
+	}
 	return x.refuse(v1.Reason_REASON_CLOSED, nil, "%s is closed, and takes no more attempts or settings", x.key.Name)
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"strings"
 	"unicode/utf8"
 
@@ -13,6 +14,26 @@ import (
 
 // Two file systems may spell café with one character or with two, and each spelling would name a task that pays. So a new name
 // must be in NFC. A name is never normalized: its bytes choose its partition, and a stored task would be hidden from its retry.
+
+// An older or imported task may have another name. Its NFC form is then reserved, by a closed task that says what to send.
+
+// spellingActor is who closes such a task.
+const spellingActor = "its other spelling"
+
+// ReserveComposedName returns the command that reserves the NFC form of a task's name. It is nil if the name is in NFC.
+func ReserveComposedName(task Key) *wire.Command {
+	if isComposed(task.Name) {
+		return nil
+	}
+	return wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: composedForm(task.Name)}, OtherSpelling: task.Name})
+}
+
+func (x *call) reserveName(otherSpelling string) *v1.Result {
+	if x.task.Empty() && x.env.Level >= wire.StatedLevel {
+		x.record(&fact{kind: factClosed, actor: spellingActor, note: fmt.Sprintf("this job is on record as %+q; send that name", otherSpelling)}, nil, nil)
+	}
+	return x.done()
+}
 
 // composedForm goes by Unicode 15.0, so that all releases agree.
 func composedForm(name string) string {

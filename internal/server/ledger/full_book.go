@@ -43,6 +43,9 @@ func (t rulebook) cancelOverrunsBook(s *step, c *claim, r *v1.ResolveRequest) bo
 	if !t.refusesChanges(s) || r.Turn != nil || r.StandsAlone || r.Rollback || c.state != committed {
 		return false
 	}
+	if s.book.gap && t.hasFullBook(s) { // Nothing would show that a retry has yet to come to it.
+		return true
+	}
 	return (t.countsOn(s, c.at) || s.book.hasCallIn(c)) && t.hasRepeatedFirstPart(s, c) || t.isNeededBy(s, c)
 }
 

@@ -207,5 +207,5 @@ func (t rulebook) needBeingReplaced(r *v1.ClaimRequest, v *claimVerdict) *claim 
 
 // lingers reports whether a refusal may be only because a parallel call of the same attempt has yet to arrive.
 func (v *claimVerdict) lingers() bool {
-	return v.ruling == claimDrifts || v.ruling == claimOwesBooking || v.ruling == claimNeedReplaced || v.objection.isOverBook()
+	return v.ruling == claimDrifts || v.ruling == claimOwesBooking || v.ruling == claimNeedReplaced || v.ruling == claimInGap || v.objection.isOverBook()
 }

@@ -44,6 +44,7 @@ type leadership struct {
 	feedWork  feedWork
 	indexWork indexWork
 	sweep     sweep
+	spellings spellingSweep
 	service   service
 	previews  []preview
 	lastPage  keptPage

@@ -61,7 +61,7 @@ func newNameSearch(namespace string, query *wire.NameQuery) *nameSearch {
 
 func (s *nameSearch) matches(task ledger.Key) bool {
 	isVisible := s.query.EveryNamespace && !task.IsAccount() || task.Namespace == s.namespace
-	if !isVisible || !strings.HasPrefix(task.Name, s.query.Prefix) {
+	if !isVisible || s.query.OnlyUncomposed && ledger.ReserveComposedName(task) == nil || !strings.HasPrefix(task.Name, s.query.Prefix) {
 		return false
 	}
 	name := search.Fold(task.Name)

@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// A book has a gap if it lacks a refusal that its step may have caught: the book was full, or the attempt ran below level 7.
+// A retry cannot be given that refusal again, and any new call of its may be that one. So it must first repeat its step's work.
+
+func (b *callBook) hasGap() bool { return b != nil && b.gap }
+
+func (x *call) noteGap(s *step) {
+	if !s.book.hasGap() && !s.book.isAbandoned() && x.env.Level >= wire.StatedLevel {
+		x.noteCall(s, 0, &wire.CallNote{Kind: wire.CallNote_KIND_GAP})
+	}
+}
+
+// wentOnFromUnbookedRefusal searches the history of a task from below level 7. That says when a claim was refused, but not which.
+func (t rulebook) wentOnFromUnbookedRefusal(s *step) bool {
+	if !t.mayHoldGuesses() || s.book.hasGap() {
+		return false
+	}
+	attempts, unbooked, followsRefusal, from := map[offset]bool{}, 0, false, s.order()
+	for at := from; at < min(s.began, from+attemptSearchBytes); {
+		var f fact
+		switch at = t.read(at, &f); {
+		case f.kind == factBegan && f.name == s.name:
+			attempts[f.at], unbooked = true, 0
+		case !attempts[f.attempt]:
+		case f.kind == factNoted:
+			var n wire.Note
+			decodeNote(&f, &n)
+			if n.RefusedId != 0 {
+				unbooked++
+			} else if n.Call.GetRefused() != 0 && n.Call.Kind == wire.CallNote_KIND_MADE || n.Call.GetKind() == wire.CallNote_KIND_REPEATED && followsRefusal {
+				unbooked = max(unbooked-1, 0) // It is on record.
+			}
+			followsRefusal = n.RefusedId != 0
+		case unbooked > 0 && (f.kind == factGranted || f.kind == factMoved && f.status.state == cancelling):
+			return true
+		}
+	}
+	return false
+}
+
+// mayFallInGap reports whether a retry asks for something new while it has yet to repeat some of its step's work. A call that was declined
+// before is no such thing.
+func (t rulebook) mayFallInGap(r *v1.ClaimRequest, v *claimVerdict) bool {
+	s := v.step
+	if !s.book.hasGap() || s.book.abandoned || !s.isRetry() || !isBooked(r) || v.resumes != nil || r.Dry.GetNeedsOnly() && v.unmet == nil {
+		return false
+	}
+	toCome := func(b *bookedCall) bool { return b.reachedBy != s.began && !t.movedNothing(b) }
+	if !slices.ContainsFunc(s.book.all(), toCome) && len(t.firstOwed(s, "", func(c *claim) bool { return !v.dry.accountsFor(c) })) == 0 {
+		return false
+	}
+	kind := kindHash(v.slot.kind)
+	wasDeclined := func(e stepClaim) bool {
+		return e.state == void && e.kind == kind && e.at < s.began && t.claimAt(e.at).heldSlot() == v.slot && t.sameCall(t.claimAt(e.at), r)
+	}
+	return slices.ContainsFunc(s.book.all(), s.isToComeIn(regionOf(v.slot))) || !slices.ContainsFunc(s.claims, wasDeclined)
+}
+
+func (x *call) refuseInGap(v *claimVerdict) *v1.Result {
+	return x.refuse(v1.Reason_REASON_DRIFT, x.firstOwed(v.step, "", func(*claim) bool { return true }),
+		"an earlier attempt of %s/%s went on from a refusal that is not on record, which may have been this call's; "+
+			"first repeat, keep or cancel what that attempt did, or make this call in a new step", x.key.Name, v.step.name)
+}
