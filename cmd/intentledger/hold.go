@@ -10,14 +10,15 @@ import (
 	"intentledger/internal/tools/apiclient"
 )
 
-const releaseHoldHelp = `Usage: intentledger release-hold --addr ADDR [--accept-data-loss] [--stopped NODE,...]
+const releaseHoldHelp = `Usage: intentledger release-hold --addr ADDR [--accept-data-loss] [--accept-unplaced] [--stopped NODE,...]
 
 After a restore, node --restored or vouch, the ledger may have forgotten effects that exist,
 and would grant them again. So it is held: it begins no attempt and sends no cancellation.
 
 First compare it with the providers. Record what they made since with intentledger import,
 and what they cancelled with intentledger settle. Then this command ends the hold. Whatever
-you missed can be booked or charged a second time.
+you missed can be booked or charged a second time. It refuses while a statement has lines
+that intentledger reconcile --apply could not put right, unless you add --accept-unplaced.
 
 Nodes that have missed the recovery could grant the same slots. If enough are silent for that,
 the command waits for them, unless you stop them and name them in --stopped. Start those again
@@ -33,6 +34,7 @@ func runReleaseHold(ctx context.Context, args []string) error {
 	f := newFlags("release-hold", releaseHoldHelp)
 	node := addClientFlags(f, 15*time.Second)
 	accept := f.Bool("accept-data-loss", false, "release, instead of only listing the held partitions")
+	unplaced := f.Bool("accept-unplaced", false, "release although a statement has lines that the ledger lacks")
 	var stopped list
 	f.Var(&stopped, "stopped", "`NODES` that you have stopped, and that the release need not wait for")
 	if err := f.parse(args); err != nil {
@@ -52,11 +54,14 @@ func runReleaseHold(ctx context.Context, args []string) error {
 			fmt.Println("No partition that answers is held.")
 		case !*accept:
 			fmt.Printf("Partitions %v are held. Effects that they have forgotten can be made again once they are released.\n", held.Partitions)
+			for _, u := range held.Unplaced {
+				fmt.Printf("The ledger lacks %d lines of %q, the statement of %s in the namespace %s.\n", u.Lines, u.Statement, plain(u.Provider), plain(u.Namespace))
+			}
 			return errors.Join(errDown(held), errors.New("nothing was changed; to go ahead, add --accept-data-loss"))
 		case !allOlder:
 			return errors.New("a partition was held, or its leader restarted, while the release waited; reconcile, and release it again")
 		default:
-			request := &v1.ReleaseHoldRequest{AcceptDataLoss: true, Holds: held.Holds, Stopped: stopped, SkipDown: len(held.Down) > 0}
+			request := &v1.ReleaseHoldRequest{AcceptDataLoss: true, AcceptUnplaced: *unplaced, Holds: held.Holds, Stopped: stopped, SkipDown: len(held.Down) > 0}
 			err := apiclient.Retry(ctx, func() error {
 				_, err := client.Admin.ReleaseHold(ctx, request)
 				return err

@@ -1,12 +1,20 @@
 # MO7: a stored name can gain a twin
 
-Status: limit.
+Status: fixed.
 
-A task whose name is not in NFC was begun before level 7, or was imported. The same job comes again with its name in NFC, which is a new task, and pays again.
+A task whose name is not in NFC was begun before level 7, or was imported. The same job came again with its name in NFC, which was a new task, and paid again.
 
-**Cause.** The two names hash to different partitions, and the one that is asked has no record of the other.
+**Cause.** The two names hash to different partitions, and the one that is asked had no record of the other.
 
-**Why it stays.** A name may have many spellings that are not in NFC. Looking even for the decomposed one would add a read at another partition to each new task with an accent, and make it wait for that partition.
-No such task can be begun any more, so the case ends with the last old job. Until then, [the manual](../../docs/naming.md#spelling) says to send a name as it comes.
+**Fix.** The NFC form is reserved, as a closed task whose refusal says which name to send. An import does that at once. For older tasks, each partition's leader goes through the stored names once at level 7.
+A new task reads nothing more than it did.
 
-**Test.** `test/finds/admitted/stored_name_gains_a_twin.py`, which is expected to fail.
+| Option | Why not |
+| --- | --- |
+| Look for the decomposed name when a task is begun | Each new task with an accent would wait for a second partition, and a name may have many spellings. |
+| A command for the operator | It is unsafe until somebody runs it. |
+| Note the end of the walk in the hold's record | Each change of that makes the leader build its leases and chores again. It rides in the record of the time served. |
+
+**Limit.** A twin that is begun before the walk comes to its name is not found, and nor is one that 0.8.0 let in.
+
+**Tests.** `TestAReservedNameSaysWhatToSend`, the roll from 0.8.0 in `test/upgrade`, and `test/finds/admitted/stored_name_gains_a_twin.py` for an import.

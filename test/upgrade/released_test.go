@@ -43,6 +43,9 @@ func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
 	a.awaitWork()
 	wantVersions(t, old.level, nodes)
 
+	const composed, decomposed = "caf\u00e9", "cafe\u0301"
+	a.begin(decomposed, "pay")
+
 	t.Log("Two nodes are upgraded, and one goes back: the old release reads all that the new one wrote.")
 	a.restart(this)
 	b.restart(this)
@@ -59,6 +62,12 @@ func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
 	wantVersions(t, this.level, nodes)
 	a.setBounds(3000)
 	a.awaitWork()
+
+	t.Log("A name that is not in NFC has its other form reserved.")
+	until(t, "the name is reserved", func() bool {
+		task, err := call(a, a.api.Review.DescribeTask, &v1.DescribeTaskRequest{Task: composed})
+		return err == nil && task.GetClosure() != nil
+	})
 
 	t.Log("It is too late to go back.")
 	b.kill()

@@ -25,3 +25,12 @@ func (v reviewService) ListCalls(ctx context.Context, r *v1.ListCallsRequest) (*
 	reply, err := v.s.command(ctx, &wire.Command{Namespace: requestOf(ctx).who.ledgerNamespace(), Kind: &wire.Command_Backup{Backup: page}})
 	return reply.GetBackup().GetCalls(), err
 }
+
+func (v reviewService) NoteUnplaced(ctx context.Context, r *v1.NoteUnplacedRequest) (*v1.NoteUnplacedResponse, error) {
+	if refused := ledger.PrepareNoteUnplaced(r); refused != nil {
+		return nil, connectError(refused)
+	}
+	lines := &v1.UnplacedLines{Namespace: requestOf(ctx).who.ledgerNamespace(), Provider: r.Provider, Statement: r.Statement, Lines: r.Lines}
+	_, err := v.s.command(ctx, wire.ForReview(lines.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: r.Provider}, Unplaced: lines}))
+	return &v1.NoteUnplacedResponse{}, err
+}

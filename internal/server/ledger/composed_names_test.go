@@ -94,3 +94,17 @@ func TestAReportedOrRemadeRefundIsOneInBothForms(t *testing.T) {
 		}
 	}
 }
+
+func TestAReservedNameSaysWhatToSend(t *testing.T) {
+	reserve := ledger.ReserveComposedName(ledger.Key{Namespace: key.Namespace, Name: decomposed})
+	r, begin := taskNamed(t, composed, wire.StatedLevel)
+	r.Apply(reserve, r.nowMs, true)
+	if err := begin("pay"); err.GetRefusal().GetReason() != v1.Reason_REASON_CLOSED || !strings.Contains(err.Message, `on record as "cafe\u0301"`) {
+		t.Errorf("the reserved name is answered %v", err)
+	}
+	r, begin = taskNamed(t, composed, wire.StatedLevel)
+	begin("book")
+	if r.Apply(reserve, r.nowMs, true); begin("pay") != nil {
+		t.Error("a task that has the name already is closed")
+	}
+}

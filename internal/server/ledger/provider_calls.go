@@ -22,6 +22,14 @@ func PrepareListCalls(r *v1.ListCallsRequest) *v1.Error {
 	return c.err()
 }
 
+// PrepareNoteUnplaced checks a request.
+func PrepareNoteUnplaced(r *v1.NoteUnplacedRequest) *v1.Error {
+	var c checker
+	c.name("provider", r.Provider)
+	c.name("statement", r.Statement)
+	return c.err()
+}
+
 // ListCalls adds to a page the provider's calls that were granted in about so many bytes of the history. It returns
 // where to go on, which is End after the last. An offset at which no fact begins counts as 0.
 func (t *Task) ListCalls(page *v1.ListCallsResponse, r *v1.ListCallsRequest, from uint64, size int) (next uint64) {

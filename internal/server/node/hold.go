@@ -27,6 +27,10 @@ func (n *control) releaseHold(c *Call, request *v1.ReleaseHoldRequest) {
 		switch {
 		case refusal != nil:
 			c.Finish(&wire.Reply{Result: refusal})
+		case request.AcceptDataLoss && len(held.Unplaced) > 0 && !request.AcceptUnplaced:
+			first := held.Unplaced[0]
+			c.Fail(connect.CodeFailedPrecondition, "the ledger lacks %d lines of %q, the statement of %s, so a retry could make their calls again. "+
+				"Reconcile that file until no line differs, or add --accept-unplaced", first.Lines, first.Statement, first.Provider)
 		case request.AcceptDataLoss:
 			n.release(c, held, request.Stopped, n.nextRecount(replies))
 		default:
@@ -59,6 +63,7 @@ func listHolds(request *v1.ReleaseHoldRequest, partitions []uint32, replies []*w
 				held.YoungestHoldMs = known
 			}
 			held.Partitions, held.Holds = append(held.Partitions, hold.Partition), append(held.Holds, hold)
+			held.Unplaced = append(held.Unplaced, reply.Unplaced...)
 		}
 	}
 	return held, nil

@@ -191,7 +191,7 @@ func (p *Partition) Read(q *call.Request) {
 	case op == nil:
 		knownMs := uint64((p.host.Now() - p.holdKnownAt).Milliseconds())
 		q.Answer(&wire.Reply{
-			Status: p.lead.status(), HoldFloor: p.committedHold.Floor, HoldKnownMs: &knownMs,
+			Status: p.lead.status(), HoldFloor: p.committedHold.Floor, HoldKnownMs: &knownMs, Unplaced: p.committedHold.Unplaced,
 			Recount: p.desk.LatestRecount(), WholeBeforeMs: p.wholeBeforeMs(p.committedHold), SourceHeld: p.sourceWasHeld(),
 		})
 	case op.GetRenew() != nil:

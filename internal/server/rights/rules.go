@@ -56,6 +56,8 @@ func (j *judge) request(request any) {
 		j.findings(r.GetFindings())
 	case *v1.ImportRequest:
 		j.importEffect(r)
+	case *v1.NoteUnplacedRequest:
+		j.at(operator, settle, r.GetProvider())
 	case *v1.SetTaskRequest:
 		j.everywhere(agent, setTask)
 		if r.GetDeadline().GetOtherwise() == v1.Overdue_OVERDUE_CANCEL {

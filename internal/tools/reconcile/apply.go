@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -48,7 +49,36 @@ type fixer struct {
 
 // Apply makes each finding's fix, and notes the outcome in it. source names the statement in the tasks' histories. A line's id becomes a
 // receipt of the given form, or of the one that all the provider's others have. Apply stops at an error that is no fault of one line.
+//
+// A held ledger is told of the lines that are left, and is then not released unasked. It is told first of all, in case Apply is cut short.
 func (c *Comparison) Apply(ctx context.Context, source string, form v1.ReceiptForm) error {
+	if err := c.noteUnplaced(ctx, source); err != nil {
+		return err
+	}
+	if err := c.fixAll(ctx, source, form); err != nil {
+		return err
+	}
+	return c.noteUnplaced(ctx, source)
+}
+
+func (c *Comparison) noteUnplaced(ctx context.Context, source string) error {
+	if !c.held {
+		return nil
+	}
+	note := &v1.NoteUnplacedRequest{Provider: c.options.Provider, Statement: strings.ToValidUTF8(source, "?")}
+	for _, f := range c.Findings {
+		if f.Verdict != LedgerOnly && !f.Fixed {
+			note.Lines++
+		}
+	}
+	_, err := ask(ctx, c.options, c.options.Client.Review.NoteUnplaced, note)
+	if connect.CodeOf(err) == connect.CodeUnimplemented { // The node is of 0.8.0.
+		return nil
+	}
+	return err
+}
+
+func (c *Comparison) fixAll(ctx context.Context, source string, form v1.ReceiptForm) error {
 	if forms := slices.Collect(maps.Keys(c.forms)); len(forms) == 1 {
 		form = cmp.Or(form, forms[0])
 	}
