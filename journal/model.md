@@ -244,7 +244,7 @@ At first 82 of 2,000 trips disagreed. The ledger was wrong in these:
 | 366 | logs a second refusal for the copy of a refused group. That stays, and the test excuses it if the task reads the same. |
 
 The model has no call book, so a retry's claim that one may answer is not sent at level 6. `retries_test.go` compares such retries with crash-free runs.
-Seed 14896 is not settled: a replacement begins to cancel a disputed amendment, and its copy is then CONFLICT.
+Seed 14896 was [RW2](bugs/RW2-a-replacement-is-refused-over-its-own-cancellation.md).
 Of 10,000 fresh trips from seed 50,000, seven disagreed at level 6. None of those is traced.
 
 ## Level 7

@@ -57,4 +57,4 @@ The cost: at a provider that states nothing, a tool that raises `ValueError` for
 ## What no ledger can know
 
 A plain function may read its choice from a global, and a `request` may be untrue. Both send the same bytes for two choices. Only making the call would show the difference.
-Two plain functions of one name and slot also pass for each other if the retry runs in another process, and no adapter offers both.
+Two plain functions of one name and slot pass for each other only if the retry's process has never defined the first ([RW3](bugs/RW3-two-functions-of-one-name-pass-for-each-other.md)). It then sends what a tool does that has moved.

@@ -8,4 +8,7 @@ A model tester found it. After a refund of 20 the ledger granted 430 for a charg
 
 **Fix.** From level 7 it lowers only an amount that was worked out from the call's needs. A fixed one is refused, with advice. See [stated money](../stated-money.md).
 
+That refusal cannot come in a first run. Until a refund has been made, the program sends just what one does whose tasks never have a refund, and that one must be served.
+It does not wait for a crash either: it comes at the first charge that a refund would lower, and nothing has been sent by then.
+
 **Test.** `stated_money.txt` among the ledger's scenarios.

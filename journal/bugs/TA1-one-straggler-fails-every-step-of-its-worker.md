@@ -10,6 +10,8 @@ A model tester ran 300 fault-free steps with approvals, eight at a time in one P
 Of 400 steps, 5 were then Unmet. Each was the straggler's own step, run again within milliseconds.
 
 **Limit.** A client that is kept from a failed step sends just what a straggler does. So another task's step that books by itself, pays through that client, hides its error and has no `requires` can finish unpaid.
-That is TU1. The failed step's own retry is refused, with advice.
+No SDK can know it. In both cases it sees one call, from a context whose attempt has ended unfinished, while another task's step runs and makes calls of its own. Nothing ties that call to the running step.
+That step must finish beside a straggler, and must not beside a kept client. The call itself raises `Ended` with advice, and is never sent.
+That is TU1, and `requires` covers it. The failed step's own retry is refused, with advice.
 
 **Tests.** `test_a_failed_steps_straggler_spares_a_step_that_makes_its_own_calls`, and "a failed step's straggler" in `sdk/typescript/test/doubts.test.ts`.

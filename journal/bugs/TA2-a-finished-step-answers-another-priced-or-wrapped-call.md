@@ -13,6 +13,6 @@ A model tester found three ways past [MO2](MO2-a-step-of-one-call-is-handed-anot
 Looking through a decorator was rejected, since one that changes its arguments would make every equal delivery DIFFERS.
 A Go effect may not have both a `Request` and a `Price` that gives another, for the same reason.
 
-**Limit.** A request that is itself worked out from the needs is not compared, since the needs may have changed. Nor is a call whose options raise an error: that may come from a cart that has gone. A step's `input` covers both.
+A request that is itself worked out from the needs, and a call whose options raise an error, were left to [TD1](TD1-a-finished-step-answers-a-call-for-another-effect.md).
 
 **Tests.** `finished_call.txt` among the ledger's scenarios, `test_one_call.py`, `doubts.test.ts` and `TestStepsOfOneCall`.

@@ -36,7 +36,7 @@ def work(attempt):
         pass
 
 with il.Ledger() as ledger, tracer.start_as_current_span("request") as root:
-    ledger.run(sys.argv[1], "hotel", work)
+    ledger.run(sys.argv[1], "hotel", work, allow_undone=True)
 names = {span.context.span_id: span.name for span in exporter.get_finished_spans()}
 for span in exporter.get_finished_spans()[:-1]:
     print(span.name, names[span.parent.span_id], span.attributes.get("intentledger.outcome"), span.status.is_ok)

@@ -132,6 +132,7 @@ export class Life {
     const { task, step, leaseMs, takeover, rank, reopen, requires, approval, input } = this.step;
     const request = { attemptId: "", waitMs: 0, backlog: false, task, step, leaseMs, takeover, rank, reopen, requires, approval, input, claim: this.firstCall?.claim, compare: this.firstCall?.compare };
     let lost = 0;
+    let uncompared: LedgerError | undefined;
     this.signal.throwIfAborted();
     for (const wait = this.wait(this.signal); ; ) {
       const turn = turnstile();
@@ -152,6 +153,7 @@ export class Life {
         throw error;
       }
       if (!(answer instanceof LedgerError)) {
+        if (answer.done && uncompared) throw uncompared;
         this.ref.epoch = answer.attempt?.epoch ?? 0n;
         this.seen = answer.view;
         if (this.firstCall) this.firstCall.granted = answer.claim;
@@ -161,6 +163,7 @@ export class Life {
       const mayBeOfClaim = (request.claim ?? request.compare) && ["invalid", "not_found", "denied"].includes(answer.code);
       request.compare = mayBeOfClaim ? undefined : (request.claim ?? request.compare);
       request.claim = undefined; // Only a step's first attempt gets it.
+      if (mayBeOfClaim && input === undefined) uncompared = answer; // Only an input could show that a finished step was this job.
       if (mayBeOfClaim) continue; // Its call is then told of that fault.
       if (late && answer.code === "fenced" && lost < MAX_LOST_BEGINS) {
         // That attempt has done nothing. Another may have followed it, which this one must not fence.

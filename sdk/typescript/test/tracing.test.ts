@@ -19,7 +19,7 @@ test("spans join the caller's trace, and the claim keeps its id", async () => {
   const tracer = trace.getTracer("app");
   const { step, stay } = await trip();
   await tracer.startActiveSpan("request", async (root) => {
-    await ledger.run(step, async (attempt) => {
+    await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
       const { claim } = await attempt.perform({ ...stay, call: () => tracer.startSpan("http").end() });
       assert.equal(claim.traceId, root.spanContext().traceId);
       await assert.rejects(attempt.perform({ ...stay, request: "a suite" }), { code: "differs" });

@@ -23,6 +23,12 @@ for (const { way, it, open } of suites) {
     assert.equal(hotel.calls, 1);
   });
 
+  it("a model that asks again for what its step cancelled books it", async ({ hotel, run, bookAndFail }) => {
+    await bookAndFail();
+    await assert.rejects(run([(heard) => [["cancel_effect", { token: /Token (\w+)/.exec(heard)?.[1] }]], fail]), /the model is down/);
+    assert.deepEqual([(await run([[harbour], (heard) => heard])).result, hotel.calls], ["book: room-2", 2]);
+  });
+
   it("a model that heeds its briefing finishes the step, unless an effect was left out of that", async ({ run, bookAndFail }) => {
     await bookAndFail();
     assert.equal((await run(["it is booked already"])).result, "it is booked already");

@@ -17,6 +17,8 @@ def scenario(t):
     terms = dict(purpose="PURPOSE_CHARGE", currency="usd")
     stored.of_task("Review/Import", intent=PAY, provider=t.provider, amount=300, terms=terms, receipt=encoded("paid"))
     again = stored if CONTROL else composed
+    if not CONTROL and gist(again.try_begin("pay")) == "CLOSED":
+        return False, "the name in NFC is refused"
     again.begin("pay")
     told = gist(again.claim(PAY, 300, "CHARGE"))
     return told == "granted", f"the second charge is {told}"
