@@ -1053,10 +1053,11 @@ type ReleaseHoldRequest struct {
 	// From a listing. If there are any, the request is refused as aborted when a hold has begun since.
 	Holds []*HoldID `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
 	// Names of nodes that the operator has stopped. The release does not wait for them to hear of the recovery.
-	Stopped       []string `protobuf:"bytes,80,rep,name=stopped,proto3" json:"stopped,omitempty"`
-	SkipDown      bool     `protobuf:"varint,81,opt,name=skip_down,json=skipDown,proto3" json:"skip_down,omitempty"` // Pass over the partitions that do not answer, instead of failing.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stopped        []string `protobuf:"bytes,80,rep,name=stopped,proto3" json:"stopped,omitempty"`
+	SkipDown       bool     `protobuf:"varint,81,opt,name=skip_down,json=skipDown,proto3" json:"skip_down,omitempty"`                    // Pass over the partitions that do not answer, instead of failing.
+	AcceptUnplaced bool     `protobuf:"varint,190,opt,name=accept_unplaced,json=acceptUnplaced,proto3" json:"accept_unplaced,omitempty"` // Release although a statement has lines that the ledger lacks.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReleaseHoldRequest) Reset() {
@@ -1117,19 +1118,96 @@ func (x *ReleaseHoldRequest) GetSkipDown() bool {
 	return false
 }
 
+func (x *ReleaseHoldRequest) GetAcceptUnplaced() bool {
+	if x != nil {
+		return x.AcceptUnplaced
+	}
+	return false
+}
+
+// See Review/NoteUnplaced.
+type UnplacedLines struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Provider      string                 `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	Statement     string                 `protobuf:"bytes,3,opt,name=statement,proto3" json:"statement,omitempty"`
+	Lines         uint32                 `protobuf:"varint,4,opt,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnplacedLines) Reset() {
+	*x = UnplacedLines{}
+	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnplacedLines) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnplacedLines) ProtoMessage() {}
+
+func (x *UnplacedLines) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnplacedLines.ProtoReflect.Descriptor instead.
+func (*UnplacedLines) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UnplacedLines) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *UnplacedLines) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *UnplacedLines) GetStatement() string {
+	if x != nil {
+		return x.Statement
+	}
+	return ""
+}
+
+func (x *UnplacedLines) GetLines() uint32 {
+	if x != nil {
+		return x.Lines
+	}
+	return 0
+}
+
 type ReleaseHoldResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Partitions     []uint32               `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`                                // Those that are held, or were.
 	Holds          []*HoldID              `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`                                                  // One for each of those.
 	YoungestHoldMs *uint64                `protobuf:"varint,3,opt,name=youngest_hold_ms,json=youngestHoldMs,proto3,oneof" json:"youngest_hold_ms,omitempty"` // The least time for which a leader has known one of them. Nodes before 0.5.0 do not say.
 	Down           []uint32               `protobuf:"varint,80,rep,packed,name=down,proto3" json:"down,omitempty"`                                           // With skip_down: the partitions that were passed over.
+	Unplaced       []*UnplacedLines       `protobuf:"bytes,190,rep,name=unplaced,proto3" json:"unplaced,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReleaseHoldResponse) Reset() {
 	*x = ReleaseHoldResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1219,7 @@ func (x *ReleaseHoldResponse) String() string {
 func (*ReleaseHoldResponse) ProtoMessage() {}
 
 func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[13]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1232,7 @@ func (x *ReleaseHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReleaseHoldResponse) GetPartitions() []uint32 {
@@ -1185,6 +1263,13 @@ func (x *ReleaseHoldResponse) GetDown() []uint32 {
 	return nil
 }
 
+func (x *ReleaseHoldResponse) GetUnplaced() []*UnplacedLines {
+	if x != nil {
+		return x.Unplaced
+	}
+	return nil
+}
+
 // Tells a partition's hold from its earlier and later ones.
 type HoldID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1196,7 +1281,7 @@ type HoldID struct {
 
 func (x *HoldID) Reset() {
 	*x = HoldID{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1293,7 @@ func (x *HoldID) String() string {
 func (*HoldID) ProtoMessage() {}
 
 func (x *HoldID) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[14]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1306,7 @@ func (x *HoldID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldID.ProtoReflect.Descriptor instead.
 func (*HoldID) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HoldID) GetPartition() uint32 {
@@ -1248,7 +1333,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1345,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[15]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1358,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -1298,7 +1383,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1395,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[16]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1408,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type RemoveRequest struct {
@@ -1335,7 +1420,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1432,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[17]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1445,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveRequest) GetNode() string {
@@ -1378,7 +1463,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1475,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[18]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1488,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type Key struct {
@@ -1423,7 +1508,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1520,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[19]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1533,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Key) GetName() string {
@@ -1520,7 +1605,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1617,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[20]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1630,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateKeyRequest) GetName() string {
@@ -1593,7 +1678,7 @@ type CreateKeyResponse struct {
 
 func (x *CreateKeyResponse) Reset() {
 	*x = CreateKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1690,7 @@ func (x *CreateKeyResponse) String() string {
 func (*CreateKeyResponse) ProtoMessage() {}
 
 func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[21]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1703,7 @@ func (x *CreateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateKeyResponse) GetKey() *Key {
@@ -1646,7 +1731,7 @@ type NarrowKeyRequest struct {
 
 func (x *NarrowKeyRequest) Reset() {
 	*x = NarrowKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1743,7 @@ func (x *NarrowKeyRequest) String() string {
 func (*NarrowKeyRequest) ProtoMessage() {}
 
 func (x *NarrowKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[22]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1756,7 @@ func (x *NarrowKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowKeyRequest.ProtoReflect.Descriptor instead.
 func (*NarrowKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NarrowKeyRequest) GetName() string {
@@ -1705,7 +1790,7 @@ type NarrowKeyResponse struct {
 
 func (x *NarrowKeyResponse) Reset() {
 	*x = NarrowKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1802,7 @@ func (x *NarrowKeyResponse) String() string {
 func (*NarrowKeyResponse) ProtoMessage() {}
 
 func (x *NarrowKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[23]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1815,7 @@ func (x *NarrowKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowKeyResponse.ProtoReflect.Descriptor instead.
 func (*NarrowKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NarrowKeyResponse) GetKey() *Key {
@@ -1759,7 +1844,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1856,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[24]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1869,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokeKeyRequest) GetName() string {
@@ -1811,7 +1896,7 @@ type RevokeKeyResponse struct {
 
 func (x *RevokeKeyResponse) Reset() {
 	*x = RevokeKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1908,7 @@ func (x *RevokeKeyResponse) String() string {
 func (*RevokeKeyResponse) ProtoMessage() {}
 
 func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[25]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1921,7 @@ func (x *RevokeKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyResponse.ProtoReflect.Descriptor instead.
 func (*RevokeKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeKeyResponse) GetUnreached() []string {
@@ -1862,7 +1947,7 @@ type ConfirmKeyRequest struct {
 
 func (x *ConfirmKeyRequest) Reset() {
 	*x = ConfirmKeyRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1959,7 @@ func (x *ConfirmKeyRequest) String() string {
 func (*ConfirmKeyRequest) ProtoMessage() {}
 
 func (x *ConfirmKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[26]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1972,7 @@ func (x *ConfirmKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmKeyRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmKeyRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConfirmKeyRequest) GetName() string {
@@ -1905,7 +1990,7 @@ type ConfirmKeyResponse struct {
 
 func (x *ConfirmKeyResponse) Reset() {
 	*x = ConfirmKeyResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[27]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2002,7 @@ func (x *ConfirmKeyResponse) String() string {
 func (*ConfirmKeyResponse) ProtoMessage() {}
 
 func (x *ConfirmKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[27]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2015,7 @@ func (x *ConfirmKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmKeyResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmKeyResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type ListKeysRequest struct {
@@ -1941,7 +2026,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[28]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2038,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[28]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2051,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type ListKeysResponse struct {
@@ -1978,7 +2063,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_intentledger_v1_admin_proto_msgTypes[29]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2075,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_admin_proto_msgTypes[29]
+	mi := &file_intentledger_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2088,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_intentledger_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2103,19 +2188,26 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"%\n" +
 	"\rVouchResponse\x12\x14\n" +
-	"\x05risks\x18\x01 \x03(\tR\x05risks\"\xa4\x01\n" +
+	"\x05risks\x18\x01 \x03(\tR\x05risks\"\xce\x01\n" +
 	"\x12ReleaseHoldRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12-\n" +
 	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\x12\x18\n" +
 	"\astopped\x18P \x03(\tR\astopped\x12\x1b\n" +
-	"\tskip_down\x18Q \x01(\bR\bskipDown\"\xbc\x01\n" +
+	"\tskip_down\x18Q \x01(\bR\bskipDown\x12(\n" +
+	"\x0faccept_unplaced\x18\xbe\x01 \x01(\bR\x0eacceptUnplaced\"}\n" +
+	"\rUnplacedLines\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
+	"\bprovider\x18\x02 \x01(\tR\bprovider\x12\x1c\n" +
+	"\tstatement\x18\x03 \x01(\tR\tstatement\x12\x14\n" +
+	"\x05lines\x18\x04 \x01(\rR\x05lines\"\xf9\x01\n" +
 	"\x13ReleaseHoldResponse\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +
 	"partitions\x12-\n" +
 	"\x05holds\x18\x02 \x03(\v2\x17.intentledger.v1.HoldIDR\x05holds\x12-\n" +
 	"\x10youngest_hold_ms\x18\x03 \x01(\x04H\x00R\x0eyoungestHoldMs\x88\x01\x01\x12\x12\n" +
-	"\x04down\x18P \x03(\rR\x04downB\x13\n" +
+	"\x04down\x18P \x03(\rR\x04down\x12;\n" +
+	"\bunplaced\x18\xbe\x01 \x03(\v2\x1e.intentledger.v1.UnplacedLinesR\bunplacedB\x13\n" +
 	"\x11_youngest_hold_ms\"<\n" +
 	"\x06HoldID\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
@@ -2206,7 +2298,7 @@ func file_intentledger_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_intentledger_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_intentledger_v1_admin_proto_goTypes = []any{
 	(HoldState)(0),                  // 0: intentledger.v1.HoldState
 	(Role)(0),                       // 1: intentledger.v1.Role
@@ -2223,87 +2315,89 @@ var file_intentledger_v1_admin_proto_goTypes = []any{
 	(*VouchRequest)(nil),            // 12: intentledger.v1.VouchRequest
 	(*VouchResponse)(nil),           // 13: intentledger.v1.VouchResponse
 	(*ReleaseHoldRequest)(nil),      // 14: intentledger.v1.ReleaseHoldRequest
-	(*ReleaseHoldResponse)(nil),     // 15: intentledger.v1.ReleaseHoldResponse
-	(*HoldID)(nil),                  // 16: intentledger.v1.HoldID
-	(*DrainRequest)(nil),            // 17: intentledger.v1.DrainRequest
-	(*DrainResponse)(nil),           // 18: intentledger.v1.DrainResponse
-	(*RemoveRequest)(nil),           // 19: intentledger.v1.RemoveRequest
-	(*RemoveResponse)(nil),          // 20: intentledger.v1.RemoveResponse
-	(*Key)(nil),                     // 21: intentledger.v1.Key
-	(*CreateKeyRequest)(nil),        // 22: intentledger.v1.CreateKeyRequest
-	(*CreateKeyResponse)(nil),       // 23: intentledger.v1.CreateKeyResponse
-	(*NarrowKeyRequest)(nil),        // 24: intentledger.v1.NarrowKeyRequest
-	(*NarrowKeyResponse)(nil),       // 25: intentledger.v1.NarrowKeyResponse
-	(*RevokeKeyRequest)(nil),        // 26: intentledger.v1.RevokeKeyRequest
-	(*RevokeKeyResponse)(nil),       // 27: intentledger.v1.RevokeKeyResponse
-	(*ConfirmKeyRequest)(nil),       // 28: intentledger.v1.ConfirmKeyRequest
-	(*ConfirmKeyResponse)(nil),      // 29: intentledger.v1.ConfirmKeyResponse
-	(*ListKeysRequest)(nil),         // 30: intentledger.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),        // 31: intentledger.v1.ListKeysResponse
-	(*Member)(nil),                  // 32: intentledger.v1.Member
-	(*Origin)(nil),                  // 33: intentledger.v1.Origin
-	(*Departure)(nil),               // 34: intentledger.v1.Departure
-	(*Scope)(nil),                   // 35: intentledger.v1.Scope
-	(*SetLeadingSitesRequest)(nil),  // 36: intentledger.v1.SetLeadingSitesRequest
-	(*ListAuditRequest)(nil),        // 37: intentledger.v1.ListAuditRequest
-	(*SetLeadingSitesResponse)(nil), // 38: intentledger.v1.SetLeadingSitesResponse
-	(*ListAuditResponse)(nil),       // 39: intentledger.v1.ListAuditResponse
+	(*UnplacedLines)(nil),           // 15: intentledger.v1.UnplacedLines
+	(*ReleaseHoldResponse)(nil),     // 16: intentledger.v1.ReleaseHoldResponse
+	(*HoldID)(nil),                  // 17: intentledger.v1.HoldID
+	(*DrainRequest)(nil),            // 18: intentledger.v1.DrainRequest
+	(*DrainResponse)(nil),           // 19: intentledger.v1.DrainResponse
+	(*RemoveRequest)(nil),           // 20: intentledger.v1.RemoveRequest
+	(*RemoveResponse)(nil),          // 21: intentledger.v1.RemoveResponse
+	(*Key)(nil),                     // 22: intentledger.v1.Key
+	(*CreateKeyRequest)(nil),        // 23: intentledger.v1.CreateKeyRequest
+	(*CreateKeyResponse)(nil),       // 24: intentledger.v1.CreateKeyResponse
+	(*NarrowKeyRequest)(nil),        // 25: intentledger.v1.NarrowKeyRequest
+	(*NarrowKeyResponse)(nil),       // 26: intentledger.v1.NarrowKeyResponse
+	(*RevokeKeyRequest)(nil),        // 27: intentledger.v1.RevokeKeyRequest
+	(*RevokeKeyResponse)(nil),       // 28: intentledger.v1.RevokeKeyResponse
+	(*ConfirmKeyRequest)(nil),       // 29: intentledger.v1.ConfirmKeyRequest
+	(*ConfirmKeyResponse)(nil),      // 30: intentledger.v1.ConfirmKeyResponse
+	(*ListKeysRequest)(nil),         // 31: intentledger.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),        // 32: intentledger.v1.ListKeysResponse
+	(*Member)(nil),                  // 33: intentledger.v1.Member
+	(*Origin)(nil),                  // 34: intentledger.v1.Origin
+	(*Departure)(nil),               // 35: intentledger.v1.Departure
+	(*Scope)(nil),                   // 36: intentledger.v1.Scope
+	(*SetLeadingSitesRequest)(nil),  // 37: intentledger.v1.SetLeadingSitesRequest
+	(*ListAuditRequest)(nil),        // 38: intentledger.v1.ListAuditRequest
+	(*SetLeadingSitesResponse)(nil), // 39: intentledger.v1.SetLeadingSitesResponse
+	(*ListAuditResponse)(nil),       // 40: intentledger.v1.ListAuditResponse
 }
 var file_intentledger_v1_admin_proto_depIdxs = []int32{
-	32, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
+	33, // 0: intentledger.v1.InitResponse.members:type_name -> intentledger.v1.Member
 	6,  // 1: intentledger.v1.StatusResponse.nodes:type_name -> intentledger.v1.NodeStatus
 	9,  // 2: intentledger.v1.StatusResponse.partitions:type_name -> intentledger.v1.PartitionStatus
 	9,  // 3: intentledger.v1.StatusResponse.directory:type_name -> intentledger.v1.PartitionStatus
 	11, // 4: intentledger.v1.StatusResponse.providers:type_name -> intentledger.v1.ProviderStatus
-	33, // 5: intentledger.v1.StatusResponse.origin:type_name -> intentledger.v1.Origin
-	34, // 6: intentledger.v1.StatusResponse.departure:type_name -> intentledger.v1.Departure
-	32, // 7: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
+	34, // 5: intentledger.v1.StatusResponse.origin:type_name -> intentledger.v1.Origin
+	35, // 6: intentledger.v1.StatusResponse.departure:type_name -> intentledger.v1.Departure
+	33, // 7: intentledger.v1.NodeStatus.member:type_name -> intentledger.v1.Member
 	8,  // 8: intentledger.v1.NodeStatus.scrub:type_name -> intentledger.v1.ScrubStatus
 	7,  // 9: intentledger.v1.NodeStatus.jobs:type_name -> intentledger.v1.JobStatus
 	10, // 10: intentledger.v1.PartitionStatus.replicas:type_name -> intentledger.v1.ReplicaStatus
 	0,  // 11: intentledger.v1.PartitionStatus.hold:type_name -> intentledger.v1.HoldState
-	16, // 12: intentledger.v1.ReleaseHoldRequest.holds:type_name -> intentledger.v1.HoldID
-	16, // 13: intentledger.v1.ReleaseHoldResponse.holds:type_name -> intentledger.v1.HoldID
-	1,  // 14: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
-	35, // 15: intentledger.v1.Key.scope:type_name -> intentledger.v1.Scope
-	1,  // 16: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
-	35, // 17: intentledger.v1.CreateKeyRequest.scope:type_name -> intentledger.v1.Scope
-	21, // 18: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
-	35, // 19: intentledger.v1.NarrowKeyRequest.scope:type_name -> intentledger.v1.Scope
-	21, // 20: intentledger.v1.NarrowKeyResponse.key:type_name -> intentledger.v1.Key
-	21, // 21: intentledger.v1.RevokeKeyResponse.descendants:type_name -> intentledger.v1.Key
-	21, // 22: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
-	2,  // 23: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
-	4,  // 24: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
-	12, // 25: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
-	14, // 26: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
-	17, // 27: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
-	19, // 28: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
-	36, // 29: intentledger.v1.Admin.SetLeadingSites:input_type -> intentledger.v1.SetLeadingSitesRequest
-	22, // 30: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
-	24, // 31: intentledger.v1.Admin.NarrowKey:input_type -> intentledger.v1.NarrowKeyRequest
-	26, // 32: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
-	28, // 33: intentledger.v1.Admin.ConfirmKey:input_type -> intentledger.v1.ConfirmKeyRequest
-	30, // 34: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
-	37, // 35: intentledger.v1.Admin.ListAudit:input_type -> intentledger.v1.ListAuditRequest
-	3,  // 36: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
-	5,  // 37: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
-	13, // 38: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
-	15, // 39: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
-	18, // 40: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
-	20, // 41: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
-	38, // 42: intentledger.v1.Admin.SetLeadingSites:output_type -> intentledger.v1.SetLeadingSitesResponse
-	23, // 43: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
-	25, // 44: intentledger.v1.Admin.NarrowKey:output_type -> intentledger.v1.NarrowKeyResponse
-	27, // 45: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
-	29, // 46: intentledger.v1.Admin.ConfirmKey:output_type -> intentledger.v1.ConfirmKeyResponse
-	31, // 47: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
-	39, // 48: intentledger.v1.Admin.ListAudit:output_type -> intentledger.v1.ListAuditResponse
-	36, // [36:49] is the sub-list for method output_type
-	23, // [23:36] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 12: intentledger.v1.ReleaseHoldRequest.holds:type_name -> intentledger.v1.HoldID
+	17, // 13: intentledger.v1.ReleaseHoldResponse.holds:type_name -> intentledger.v1.HoldID
+	15, // 14: intentledger.v1.ReleaseHoldResponse.unplaced:type_name -> intentledger.v1.UnplacedLines
+	1,  // 15: intentledger.v1.Key.role:type_name -> intentledger.v1.Role
+	36, // 16: intentledger.v1.Key.scope:type_name -> intentledger.v1.Scope
+	1,  // 17: intentledger.v1.CreateKeyRequest.role:type_name -> intentledger.v1.Role
+	36, // 18: intentledger.v1.CreateKeyRequest.scope:type_name -> intentledger.v1.Scope
+	22, // 19: intentledger.v1.CreateKeyResponse.key:type_name -> intentledger.v1.Key
+	36, // 20: intentledger.v1.NarrowKeyRequest.scope:type_name -> intentledger.v1.Scope
+	22, // 21: intentledger.v1.NarrowKeyResponse.key:type_name -> intentledger.v1.Key
+	22, // 22: intentledger.v1.RevokeKeyResponse.descendants:type_name -> intentledger.v1.Key
+	22, // 23: intentledger.v1.ListKeysResponse.keys:type_name -> intentledger.v1.Key
+	2,  // 24: intentledger.v1.Admin.Init:input_type -> intentledger.v1.InitRequest
+	4,  // 25: intentledger.v1.Admin.Status:input_type -> intentledger.v1.StatusRequest
+	12, // 26: intentledger.v1.Admin.Vouch:input_type -> intentledger.v1.VouchRequest
+	14, // 27: intentledger.v1.Admin.ReleaseHold:input_type -> intentledger.v1.ReleaseHoldRequest
+	18, // 28: intentledger.v1.Admin.Drain:input_type -> intentledger.v1.DrainRequest
+	20, // 29: intentledger.v1.Admin.Remove:input_type -> intentledger.v1.RemoveRequest
+	37, // 30: intentledger.v1.Admin.SetLeadingSites:input_type -> intentledger.v1.SetLeadingSitesRequest
+	23, // 31: intentledger.v1.Admin.CreateKey:input_type -> intentledger.v1.CreateKeyRequest
+	25, // 32: intentledger.v1.Admin.NarrowKey:input_type -> intentledger.v1.NarrowKeyRequest
+	27, // 33: intentledger.v1.Admin.RevokeKey:input_type -> intentledger.v1.RevokeKeyRequest
+	29, // 34: intentledger.v1.Admin.ConfirmKey:input_type -> intentledger.v1.ConfirmKeyRequest
+	31, // 35: intentledger.v1.Admin.ListKeys:input_type -> intentledger.v1.ListKeysRequest
+	38, // 36: intentledger.v1.Admin.ListAudit:input_type -> intentledger.v1.ListAuditRequest
+	3,  // 37: intentledger.v1.Admin.Init:output_type -> intentledger.v1.InitResponse
+	5,  // 38: intentledger.v1.Admin.Status:output_type -> intentledger.v1.StatusResponse
+	13, // 39: intentledger.v1.Admin.Vouch:output_type -> intentledger.v1.VouchResponse
+	16, // 40: intentledger.v1.Admin.ReleaseHold:output_type -> intentledger.v1.ReleaseHoldResponse
+	19, // 41: intentledger.v1.Admin.Drain:output_type -> intentledger.v1.DrainResponse
+	21, // 42: intentledger.v1.Admin.Remove:output_type -> intentledger.v1.RemoveResponse
+	39, // 43: intentledger.v1.Admin.SetLeadingSites:output_type -> intentledger.v1.SetLeadingSitesResponse
+	24, // 44: intentledger.v1.Admin.CreateKey:output_type -> intentledger.v1.CreateKeyResponse
+	26, // 45: intentledger.v1.Admin.NarrowKey:output_type -> intentledger.v1.NarrowKeyResponse
+	28, // 46: intentledger.v1.Admin.RevokeKey:output_type -> intentledger.v1.RevokeKeyResponse
+	30, // 47: intentledger.v1.Admin.ConfirmKey:output_type -> intentledger.v1.ConfirmKeyResponse
+	32, // 48: intentledger.v1.Admin.ListKeys:output_type -> intentledger.v1.ListKeysResponse
+	40, // 49: intentledger.v1.Admin.ListAudit:output_type -> intentledger.v1.ListAuditResponse
+	37, // [37:50] is the sub-list for method output_type
+	24, // [24:37] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_admin_proto_init() }
@@ -2316,15 +2410,15 @@ func file_intentledger_v1_admin_proto_init() {
 	file_intentledger_v1_stream_proto_init()
 	file_intentledger_v1_switch_proto_init()
 	file_intentledger_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_intentledger_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
-	file_intentledger_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}
+	file_intentledger_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
+	file_intentledger_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_admin_proto_rawDesc), len(file_intentledger_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

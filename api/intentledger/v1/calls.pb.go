@@ -427,6 +427,103 @@ func (x *ProviderCall) GetFailedCancels() uint32 {
 	return 0
 }
 
+// It replaces the last one for that statement. From cluster level 7 on. A ledger that is not held ignores it.
+type NoteUnplacedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Provider      string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	Statement     string                 `protobuf:"bytes,2,opt,name=statement,proto3" json:"statement,omitempty"` // Its name.
+	Lines         uint32                 `protobuf:"varint,3,opt,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteUnplacedRequest) Reset() {
+	*x = NoteUnplacedRequest{}
+	mi := &file_intentledger_v1_calls_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteUnplacedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteUnplacedRequest) ProtoMessage() {}
+
+func (x *NoteUnplacedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_calls_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteUnplacedRequest.ProtoReflect.Descriptor instead.
+func (*NoteUnplacedRequest) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_calls_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NoteUnplacedRequest) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *NoteUnplacedRequest) GetStatement() string {
+	if x != nil {
+		return x.Statement
+	}
+	return ""
+}
+
+func (x *NoteUnplacedRequest) GetLines() uint32 {
+	if x != nil {
+		return x.Lines
+	}
+	return 0
+}
+
+type NoteUnplacedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteUnplacedResponse) Reset() {
+	*x = NoteUnplacedResponse{}
+	mi := &file_intentledger_v1_calls_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteUnplacedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteUnplacedResponse) ProtoMessage() {}
+
+func (x *NoteUnplacedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_calls_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteUnplacedResponse.ProtoReflect.Descriptor instead.
+func (*NoteUnplacedResponse) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_calls_proto_rawDescGZIP(), []int{4}
+}
+
 var File_intentledger_v1_calls_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_calls_proto_rawDesc = "" +
@@ -470,7 +567,12 @@ const file_intentledger_v1_calls_proto_rawDesc = "" +
 	"\x0efailed_cancels\x18\x16 \x01(\rR\rfailedCancelsB\t\n" +
 	"\a_amountB\b\n" +
 	"\x06_totalB\v\n" +
-	"\t_returned*t\n" +
+	"\t_returned\"e\n" +
+	"\x13NoteUnplacedRequest\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x1c\n" +
+	"\tstatement\x18\x02 \x01(\tR\tstatement\x12\x14\n" +
+	"\x05lines\x18\x03 \x01(\rR\x05lines\"\x16\n" +
+	"\x14NoteUnplacedResponse*t\n" +
 	"\vReceiptForm\x12\x1c\n" +
 	"\x18RECEIPT_FORM_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RECEIPT_FORM_BARE\x10\x01\x12\x17\n" +
@@ -490,22 +592,24 @@ func file_intentledger_v1_calls_proto_rawDescGZIP() []byte {
 }
 
 var file_intentledger_v1_calls_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_intentledger_v1_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_intentledger_v1_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_intentledger_v1_calls_proto_goTypes = []any{
-	(ReceiptForm)(0),          // 0: intentledger.v1.ReceiptForm
-	(*ListCallsRequest)(nil),  // 1: intentledger.v1.ListCallsRequest
-	(*ListCallsResponse)(nil), // 2: intentledger.v1.ListCallsResponse
-	(*ProviderCall)(nil),      // 3: intentledger.v1.ProviderCall
-	(ClaimState)(0),           // 4: intentledger.v1.ClaimState
-	(Purpose)(0),              // 5: intentledger.v1.Purpose
-	(*Intent)(nil),            // 6: intentledger.v1.Intent
+	(ReceiptForm)(0),             // 0: intentledger.v1.ReceiptForm
+	(*ListCallsRequest)(nil),     // 1: intentledger.v1.ListCallsRequest
+	(*ListCallsResponse)(nil),    // 2: intentledger.v1.ListCallsResponse
+	(*ProviderCall)(nil),         // 3: intentledger.v1.ProviderCall
+	(*NoteUnplacedRequest)(nil),  // 4: intentledger.v1.NoteUnplacedRequest
+	(*NoteUnplacedResponse)(nil), // 5: intentledger.v1.NoteUnplacedResponse
+	(ClaimState)(0),              // 6: intentledger.v1.ClaimState
+	(Purpose)(0),                 // 7: intentledger.v1.Purpose
+	(*Intent)(nil),               // 8: intentledger.v1.Intent
 }
 var file_intentledger_v1_calls_proto_depIdxs = []int32{
 	3, // 0: intentledger.v1.ListCallsResponse.calls:type_name -> intentledger.v1.ProviderCall
 	0, // 1: intentledger.v1.ProviderCall.receipt_form:type_name -> intentledger.v1.ReceiptForm
-	4, // 2: intentledger.v1.ProviderCall.state:type_name -> intentledger.v1.ClaimState
-	5, // 3: intentledger.v1.ProviderCall.purpose:type_name -> intentledger.v1.Purpose
-	6, // 4: intentledger.v1.ProviderCall.intent:type_name -> intentledger.v1.Intent
+	6, // 2: intentledger.v1.ProviderCall.state:type_name -> intentledger.v1.ClaimState
+	7, // 3: intentledger.v1.ProviderCall.purpose:type_name -> intentledger.v1.Purpose
+	8, // 4: intentledger.v1.ProviderCall.intent:type_name -> intentledger.v1.Intent
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -527,7 +631,7 @@ func file_intentledger_v1_calls_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_calls_proto_rawDesc), len(file_intentledger_v1_calls_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2569,7 +2569,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\rWAIT_DISPUTED\x10\x0e\x12\x10\n" +
 	"\fWAIT_PENDING\x10\x0f\x12\x13\n" +
 	"\x0fWAIT_CALL_HANGS\x10\x10\x12\x12\n" +
-	"\x0eWAIT_LOOSE_END\x10\x112\xf4\x0f\n" +
+	"\x0eWAIT_LOOSE_END\x10\x112\xd1\x10\n" +
 	"\x06Review\x12[\n" +
 	"\fDescribeTask\x12$.intentledger.v1.DescribeTaskRequest\x1a%.intentledger.v1.DescribeTaskResponse\x12U\n" +
 	"\n" +
@@ -2581,6 +2581,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\bReadFeed\x12 .intentledger.v1.ReadFeedRequest\x1a!.intentledger.v1.ReadFeedResponse\x12L\n" +
 	"\aSetFeed\x12\x1f.intentledger.v1.SetFeedRequest\x1a .intentledger.v1.SetFeedResponse\x12R\n" +
 	"\tListCalls\x12!.intentledger.v1.ListCallsRequest\x1a\".intentledger.v1.ListCallsResponse\x12[\n" +
+	"\fNoteUnplaced\x12$.intentledger.v1.NoteUnplacedRequest\x1a%.intentledger.v1.NoteUnplacedResponse\x12[\n" +
 	"\fSearchClaims\x12$.intentledger.v1.SearchClaimsRequest\x1a%.intentledger.v1.SearchClaimsResponse\x12O\n" +
 	"\bSetIndex\x12 .intentledger.v1.SetIndexRequest\x1a!.intentledger.v1.SetIndexResponse\x12[\n" +
 	"\fListSpending\x12$.intentledger.v1.ListSpendingRequest\x1a%.intentledger.v1.ListSpendingResponse\x12^\n" +
@@ -2656,29 +2657,31 @@ var file_intentledger_v1_review_proto_goTypes = []any{
 	(*ReadFeedRequest)(nil),          // 40: intentledger.v1.ReadFeedRequest
 	(*SetFeedRequest)(nil),           // 41: intentledger.v1.SetFeedRequest
 	(*ListCallsRequest)(nil),         // 42: intentledger.v1.ListCallsRequest
-	(*SearchClaimsRequest)(nil),      // 43: intentledger.v1.SearchClaimsRequest
-	(*SetIndexRequest)(nil),          // 44: intentledger.v1.SetIndexRequest
-	(*ListSpendingRequest)(nil),      // 45: intentledger.v1.ListSpendingRequest
-	(*GetRetentionRequest)(nil),      // 46: intentledger.v1.GetRetentionRequest
-	(*PreviewRetentionRequest)(nil),  // 47: intentledger.v1.PreviewRetentionRequest
-	(*SetRetentionRequest)(nil),      // 48: intentledger.v1.SetRetentionRequest
-	(*SetAccountRequest)(nil),        // 49: intentledger.v1.SetAccountRequest
-	(*GetAccountRequest)(nil),        // 50: intentledger.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),      // 51: intentledger.v1.ListAccountsRequest
-	(*GetSlotsRequest)(nil),          // 52: intentledger.v1.GetSlotsRequest
-	(*ReadFeedResponse)(nil),         // 53: intentledger.v1.ReadFeedResponse
-	(*SetFeedResponse)(nil),          // 54: intentledger.v1.SetFeedResponse
-	(*ListCallsResponse)(nil),        // 55: intentledger.v1.ListCallsResponse
-	(*SearchClaimsResponse)(nil),     // 56: intentledger.v1.SearchClaimsResponse
-	(*SetIndexResponse)(nil),         // 57: intentledger.v1.SetIndexResponse
-	(*ListSpendingResponse)(nil),     // 58: intentledger.v1.ListSpendingResponse
-	(*GetRetentionResponse)(nil),     // 59: intentledger.v1.GetRetentionResponse
-	(*PreviewRetentionResponse)(nil), // 60: intentledger.v1.PreviewRetentionResponse
-	(*SetRetentionResponse)(nil),     // 61: intentledger.v1.SetRetentionResponse
-	(*SetAccountResponse)(nil),       // 62: intentledger.v1.SetAccountResponse
-	(*GetAccountResponse)(nil),       // 63: intentledger.v1.GetAccountResponse
-	(*ListAccountsResponse)(nil),     // 64: intentledger.v1.ListAccountsResponse
-	(*GetSlotsResponse)(nil),         // 65: intentledger.v1.GetSlotsResponse
+	(*NoteUnplacedRequest)(nil),      // 43: intentledger.v1.NoteUnplacedRequest
+	(*SearchClaimsRequest)(nil),      // 44: intentledger.v1.SearchClaimsRequest
+	(*SetIndexRequest)(nil),          // 45: intentledger.v1.SetIndexRequest
+	(*ListSpendingRequest)(nil),      // 46: intentledger.v1.ListSpendingRequest
+	(*GetRetentionRequest)(nil),      // 47: intentledger.v1.GetRetentionRequest
+	(*PreviewRetentionRequest)(nil),  // 48: intentledger.v1.PreviewRetentionRequest
+	(*SetRetentionRequest)(nil),      // 49: intentledger.v1.SetRetentionRequest
+	(*SetAccountRequest)(nil),        // 50: intentledger.v1.SetAccountRequest
+	(*GetAccountRequest)(nil),        // 51: intentledger.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),      // 52: intentledger.v1.ListAccountsRequest
+	(*GetSlotsRequest)(nil),          // 53: intentledger.v1.GetSlotsRequest
+	(*ReadFeedResponse)(nil),         // 54: intentledger.v1.ReadFeedResponse
+	(*SetFeedResponse)(nil),          // 55: intentledger.v1.SetFeedResponse
+	(*ListCallsResponse)(nil),        // 56: intentledger.v1.ListCallsResponse
+	(*NoteUnplacedResponse)(nil),     // 57: intentledger.v1.NoteUnplacedResponse
+	(*SearchClaimsResponse)(nil),     // 58: intentledger.v1.SearchClaimsResponse
+	(*SetIndexResponse)(nil),         // 59: intentledger.v1.SetIndexResponse
+	(*ListSpendingResponse)(nil),     // 60: intentledger.v1.ListSpendingResponse
+	(*GetRetentionResponse)(nil),     // 61: intentledger.v1.GetRetentionResponse
+	(*PreviewRetentionResponse)(nil), // 62: intentledger.v1.PreviewRetentionResponse
+	(*SetRetentionResponse)(nil),     // 63: intentledger.v1.SetRetentionResponse
+	(*SetAccountResponse)(nil),       // 64: intentledger.v1.SetAccountResponse
+	(*GetAccountResponse)(nil),       // 65: intentledger.v1.GetAccountResponse
+	(*ListAccountsResponse)(nil),     // 66: intentledger.v1.ListAccountsResponse
+	(*GetSlotsResponse)(nil),         // 67: intentledger.v1.GetSlotsResponse
 }
 var file_intentledger_v1_review_proto_depIdxs = []int32{
 	23, // 0: intentledger.v1.DescribeTaskResponse.closure:type_name -> intentledger.v1.Closure
@@ -2716,45 +2719,47 @@ var file_intentledger_v1_review_proto_depIdxs = []int32{
 	40, // 32: intentledger.v1.Review.ReadFeed:input_type -> intentledger.v1.ReadFeedRequest
 	41, // 33: intentledger.v1.Review.SetFeed:input_type -> intentledger.v1.SetFeedRequest
 	42, // 34: intentledger.v1.Review.ListCalls:input_type -> intentledger.v1.ListCallsRequest
-	43, // 35: intentledger.v1.Review.SearchClaims:input_type -> intentledger.v1.SearchClaimsRequest
-	44, // 36: intentledger.v1.Review.SetIndex:input_type -> intentledger.v1.SetIndexRequest
-	45, // 37: intentledger.v1.Review.ListSpending:input_type -> intentledger.v1.ListSpendingRequest
-	19, // 38: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
-	21, // 39: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
-	24, // 40: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
-	26, // 41: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
-	46, // 42: intentledger.v1.Review.GetRetention:input_type -> intentledger.v1.GetRetentionRequest
-	47, // 43: intentledger.v1.Review.PreviewRetention:input_type -> intentledger.v1.PreviewRetentionRequest
-	48, // 44: intentledger.v1.Review.SetRetention:input_type -> intentledger.v1.SetRetentionRequest
-	49, // 45: intentledger.v1.Review.SetAccount:input_type -> intentledger.v1.SetAccountRequest
-	50, // 46: intentledger.v1.Review.GetAccount:input_type -> intentledger.v1.GetAccountRequest
-	51, // 47: intentledger.v1.Review.ListAccounts:input_type -> intentledger.v1.ListAccountsRequest
-	52, // 48: intentledger.v1.Review.GetSlots:input_type -> intentledger.v1.GetSlotsRequest
-	4,  // 49: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
-	6,  // 50: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
-	9,  // 51: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
-	12, // 52: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
-	15, // 53: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
-	17, // 54: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
-	53, // 55: intentledger.v1.Review.ReadFeed:output_type -> intentledger.v1.ReadFeedResponse
-	54, // 56: intentledger.v1.Review.SetFeed:output_type -> intentledger.v1.SetFeedResponse
-	55, // 57: intentledger.v1.Review.ListCalls:output_type -> intentledger.v1.ListCallsResponse
-	56, // 58: intentledger.v1.Review.SearchClaims:output_type -> intentledger.v1.SearchClaimsResponse
-	57, // 59: intentledger.v1.Review.SetIndex:output_type -> intentledger.v1.SetIndexResponse
-	58, // 60: intentledger.v1.Review.ListSpending:output_type -> intentledger.v1.ListSpendingResponse
-	20, // 61: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
-	22, // 62: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
-	25, // 63: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
-	27, // 64: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
-	59, // 65: intentledger.v1.Review.GetRetention:output_type -> intentledger.v1.GetRetentionResponse
-	60, // 66: intentledger.v1.Review.PreviewRetention:output_type -> intentledger.v1.PreviewRetentionResponse
-	61, // 67: intentledger.v1.Review.SetRetention:output_type -> intentledger.v1.SetRetentionResponse
-	62, // 68: intentledger.v1.Review.SetAccount:output_type -> intentledger.v1.SetAccountResponse
-	63, // 69: intentledger.v1.Review.GetAccount:output_type -> intentledger.v1.GetAccountResponse
-	64, // 70: intentledger.v1.Review.ListAccounts:output_type -> intentledger.v1.ListAccountsResponse
-	65, // 71: intentledger.v1.Review.GetSlots:output_type -> intentledger.v1.GetSlotsResponse
-	49, // [49:72] is the sub-list for method output_type
-	26, // [26:49] is the sub-list for method input_type
+	43, // 35: intentledger.v1.Review.NoteUnplaced:input_type -> intentledger.v1.NoteUnplacedRequest
+	44, // 36: intentledger.v1.Review.SearchClaims:input_type -> intentledger.v1.SearchClaimsRequest
+	45, // 37: intentledger.v1.Review.SetIndex:input_type -> intentledger.v1.SetIndexRequest
+	46, // 38: intentledger.v1.Review.ListSpending:input_type -> intentledger.v1.ListSpendingRequest
+	19, // 39: intentledger.v1.Review.ListProviders:input_type -> intentledger.v1.ListProvidersRequest
+	21, // 40: intentledger.v1.Review.CloseTask:input_type -> intentledger.v1.CloseTaskRequest
+	24, // 41: intentledger.v1.Review.Import:input_type -> intentledger.v1.ImportRequest
+	26, // 42: intentledger.v1.Review.FenceAttempt:input_type -> intentledger.v1.FenceAttemptRequest
+	47, // 43: intentledger.v1.Review.GetRetention:input_type -> intentledger.v1.GetRetentionRequest
+	48, // 44: intentledger.v1.Review.PreviewRetention:input_type -> intentledger.v1.PreviewRetentionRequest
+	49, // 45: intentledger.v1.Review.SetRetention:input_type -> intentledger.v1.SetRetentionRequest
+	50, // 46: intentledger.v1.Review.SetAccount:input_type -> intentledger.v1.SetAccountRequest
+	51, // 47: intentledger.v1.Review.GetAccount:input_type -> intentledger.v1.GetAccountRequest
+	52, // 48: intentledger.v1.Review.ListAccounts:input_type -> intentledger.v1.ListAccountsRequest
+	53, // 49: intentledger.v1.Review.GetSlots:input_type -> intentledger.v1.GetSlotsRequest
+	4,  // 50: intentledger.v1.Review.DescribeTask:output_type -> intentledger.v1.DescribeTaskResponse
+	6,  // 51: intentledger.v1.Review.GetHistory:output_type -> intentledger.v1.GetHistoryResponse
+	9,  // 52: intentledger.v1.Review.ListWaiting:output_type -> intentledger.v1.ListWaitingResponse
+	12, // 53: intentledger.v1.Review.CountWaiting:output_type -> intentledger.v1.CountWaitingResponse
+	15, // 54: intentledger.v1.Review.FindClaim:output_type -> intentledger.v1.FindClaimResponse
+	17, // 55: intentledger.v1.Review.ListTasks:output_type -> intentledger.v1.ListTasksResponse
+	54, // 56: intentledger.v1.Review.ReadFeed:output_type -> intentledger.v1.ReadFeedResponse
+	55, // 57: intentledger.v1.Review.SetFeed:output_type -> intentledger.v1.SetFeedResponse
+	56, // 58: intentledger.v1.Review.ListCalls:output_type -> intentledger.v1.ListCallsResponse
+	57, // 59: intentledger.v1.Review.NoteUnplaced:output_type -> intentledger.v1.NoteUnplacedResponse
+	58, // 60: intentledger.v1.Review.SearchClaims:output_type -> intentledger.v1.SearchClaimsResponse
+	59, // 61: intentledger.v1.Review.SetIndex:output_type -> intentledger.v1.SetIndexResponse
+	60, // 62: intentledger.v1.Review.ListSpending:output_type -> intentledger.v1.ListSpendingResponse
+	20, // 63: intentledger.v1.Review.ListProviders:output_type -> intentledger.v1.ListProvidersResponse
+	22, // 64: intentledger.v1.Review.CloseTask:output_type -> intentledger.v1.CloseTaskResponse
+	25, // 65: intentledger.v1.Review.Import:output_type -> intentledger.v1.ImportResponse
+	27, // 66: intentledger.v1.Review.FenceAttempt:output_type -> intentledger.v1.FenceAttemptResponse
+	61, // 67: intentledger.v1.Review.GetRetention:output_type -> intentledger.v1.GetRetentionResponse
+	62, // 68: intentledger.v1.Review.PreviewRetention:output_type -> intentledger.v1.PreviewRetentionResponse
+	63, // 69: intentledger.v1.Review.SetRetention:output_type -> intentledger.v1.SetRetentionResponse
+	64, // 70: intentledger.v1.Review.SetAccount:output_type -> intentledger.v1.SetAccountResponse
+	65, // 71: intentledger.v1.Review.GetAccount:output_type -> intentledger.v1.GetAccountResponse
+	66, // 72: intentledger.v1.Review.ListAccounts:output_type -> intentledger.v1.ListAccountsResponse
+	67, // 73: intentledger.v1.Review.GetSlots:output_type -> intentledger.v1.GetSlotsResponse
+	50, // [50:74] is the sub-list for method output_type
+	26, // [26:50] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name

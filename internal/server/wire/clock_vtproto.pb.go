@@ -29,6 +29,7 @@ func (m *SeenTime) CloneVT() *SeenTime {
 	r.NowMs = m.NowMs
 	r.Steps = m.Steps.CloneVT()
 	r.Version = m.Version
+	r.SpellingsReserved = m.SpellingsReserved
 	if rhs := m.Gaps; rhs != nil {
 		tmpContainer := make([]*TimeGap, len(rhs))
 		for k, v := range rhs {
@@ -160,6 +161,9 @@ func (this *SeenTime) EqualVT(that *SeenTime) bool {
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if this.SpellingsReserved != that.SpellingsReserved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -333,6 +337,16 @@ func (m *SeenTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpellingsReserved {
+		i--
+		if m.SpellingsReserved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -601,6 +615,9 @@ func (m *SeenTime) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if m.SpellingsReserved {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -842,6 +859,26 @@ func (m *SeenTime) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpellingsReserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpellingsReserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1476,6 +1513,26 @@ func (m *SeenTime) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpellingsReserved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SpellingsReserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

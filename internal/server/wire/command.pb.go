@@ -803,6 +803,7 @@ type Reply struct {
 	ReleaseHold   *v1.ReleaseHoldResponse `protobuf:"bytes,8,opt,name=release_hold,json=releaseHold,proto3" json:"release_hold,omitempty"`
 	HoldFloor     uint64                  `protobuf:"varint,9,opt,name=hold_floor,json=holdFloor,proto3" json:"hold_floor,omitempty"`                // With a partition's status.
 	HoldKnownMs   *uint64                 `protobuf:"varint,10,opt,name=hold_known_ms,json=holdKnownMs,proto3,oneof" json:"hold_known_ms,omitempty"` // For how long its leader has known that floor. Nodes before 0.5.0 do not say.
+	Unplaced      []*v1.UnplacedLines     `protobuf:"bytes,190,rep,name=unplaced,proto3" json:"unplaced,omitempty"`                                  // Those of its hold.
 	Review        *ReviewReply            `protobuf:"bytes,15,opt,name=review,proto3" json:"review,omitempty"`
 	Backup        *BackupReply            `protobuf:"bytes,16,opt,name=backup,proto3" json:"backup,omitempty"`
 	Load          *NodeLoad               `protobuf:"bytes,19,opt,name=load,proto3" json:"load,omitempty"`                                            // After a Backup or a Restore.
@@ -916,6 +917,13 @@ func (x *Reply) GetHoldKnownMs() uint64 {
 		return *x.HoldKnownMs
 	}
 	return 0
+}
+
+func (x *Reply) GetUnplaced() []*v1.UnplacedLines {
+	if x != nil {
+		return x.Unplaced
+	}
+	return nil
 }
 
 func (x *Reply) GetReview() *ReviewReply {
@@ -1790,7 +1798,7 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06key_id\x18} \x01(\aR\x05keyId\x12,\n" +
 	"\x05scope\x18~ \x01(\v2\x16.intentledger.v1.ScopeR\x05scope\x121\n" +
 	"\x14suspends_descendants\x18Q \x01(\bR\x13suspendsDescendantsB\x06\n" +
-	"\x04kind\"\xa1\b\n" +
+	"\x04kind\"\xde\b\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1803,7 +1811,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"hold_floor\x18\t \x01(\x04R\tholdFloor\x12'\n" +
 	"\rhold_known_ms\x18\n" +
-	" \x01(\x04H\x00R\vholdKnownMs\x88\x01\x01\x126\n" +
+	" \x01(\x04H\x00R\vholdKnownMs\x88\x01\x01\x12;\n" +
+	"\bunplaced\x18\xbe\x01 \x03(\v2\x1e.intentledger.v1.UnplacedLinesR\bunplaced\x126\n" +
 	"\x06review\x18\x0f \x01(\v2\x1e.intentledger.wire.ReviewReplyR\x06review\x126\n" +
 	"\x06backup\x18\x10 \x01(\v2\x1e.intentledger.wire.BackupReplyR\x06backup\x12/\n" +
 	"\x04load\x18\x13 \x01(\v2\x1b.intentledger.wire.NodeLoadR\x04load\x12\x1c\n" +
@@ -1937,13 +1946,14 @@ var file_wire_command_proto_goTypes = []any{
 	(*v1.VouchResponse)(nil),          // 46: intentledger.v1.VouchResponse
 	(*v1.GetRoutesResponse)(nil),      // 47: intentledger.v1.GetRoutesResponse
 	(*v1.ReleaseHoldResponse)(nil),    // 48: intentledger.v1.ReleaseHoldResponse
-	(*ReviewReply)(nil),               // 49: intentledger.wire.ReviewReply
-	(*BackupReply)(nil),               // 50: intentledger.wire.BackupReply
-	(*NodeLoad)(nil),                  // 51: intentledger.wire.NodeLoad
-	(*AccountMailReply)(nil),          // 52: intentledger.wire.AccountMailReply
-	(*v1.Attempt)(nil),                // 53: intentledger.v1.Attempt
-	(*v1.Finding)(nil),                // 54: intentledger.v1.Finding
-	(*Placement)(nil),                 // 55: intentledger.wire.Placement
+	(*v1.UnplacedLines)(nil),          // 49: intentledger.v1.UnplacedLines
+	(*ReviewReply)(nil),               // 50: intentledger.wire.ReviewReply
+	(*BackupReply)(nil),               // 51: intentledger.wire.BackupReply
+	(*NodeLoad)(nil),                  // 52: intentledger.wire.NodeLoad
+	(*AccountMailReply)(nil),          // 53: intentledger.wire.AccountMailReply
+	(*v1.Attempt)(nil),                // 54: intentledger.v1.Attempt
+	(*v1.Finding)(nil),                // 55: intentledger.v1.Finding
+	(*Placement)(nil),                 // 56: intentledger.wire.Placement
 }
 var file_wire_command_proto_depIdxs = []int32{
 	14, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
@@ -1994,21 +2004,22 @@ var file_wire_command_proto_depIdxs = []int32{
 	46, // 45: intentledger.wire.Reply.vouch:type_name -> intentledger.v1.VouchResponse
 	47, // 46: intentledger.wire.Reply.routes:type_name -> intentledger.v1.GetRoutesResponse
 	48, // 47: intentledger.wire.Reply.release_hold:type_name -> intentledger.v1.ReleaseHoldResponse
-	49, // 48: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
-	50, // 49: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
-	51, // 50: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
-	21, // 51: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
-	52, // 52: intentledger.wire.Reply.account_mail:type_name -> intentledger.wire.AccountMailReply
-	0,  // 53: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	53, // 54: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	54, // 55: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 56: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	55, // 57: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	49, // 48: intentledger.wire.Reply.unplaced:type_name -> intentledger.v1.UnplacedLines
+	50, // 49: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
+	51, // 50: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
+	52, // 51: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
+	21, // 52: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
+	53, // 53: intentledger.wire.Reply.account_mail:type_name -> intentledger.wire.AccountMailReply
+	0,  // 54: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	54, // 55: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	55, // 56: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 57: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	56, // 58: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }

@@ -605,6 +605,17 @@ func (m *Reply) CloneVT() *Reply {
 		tmpVal := *rhs
 		r.HoldKnownMs = &tmpVal
 	}
+	if rhs := m.Unplaced; rhs != nil {
+		tmpContainer := make([]*v1.UnplacedLines, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.UnplacedLines }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.UnplacedLines)
+			}
+		}
+		r.Unplaced = tmpContainer
+	}
 	if rhs := m.Unreached; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2162,6 +2173,27 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	}
 	if this.SourceHeld != that.SourceHeld {
 		return false
+	}
+	if len(this.Unplaced) != len(that.Unplaced) {
+		return false
+	}
+	for i, vx := range this.Unplaced {
+		vy := that.Unplaced[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.UnplacedLines{}
+			}
+			if q == nil {
+				q = &v1.UnplacedLines{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.UnplacedLines) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3927,6 +3959,32 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Unplaced) > 0 {
+		for iNdEx := len(m.Unplaced) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Unplaced[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Unplaced[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.SourceHeld {
 		i--
@@ -5789,6 +5847,18 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.SourceHeld {
 		n += 3
+	}
+	if len(m.Unplaced) > 0 {
+		for _, e := range m.Unplaced {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8934,6 +9004,48 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SourceHeld = bool(v != 0)
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unplaced", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unplaced = append(m.Unplaced, &v1.UnplacedLines{})
+			if unmarshal, ok := interface{}(m.Unplaced[len(m.Unplaced)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Unplaced[len(m.Unplaced)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13497,6 +13609,48 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SourceHeld = bool(v != 0)
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unplaced", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unplaced = append(m.Unplaced, &v1.UnplacedLines{})
+			if unmarshal, ok := interface{}(m.Unplaced[len(m.Unplaced)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Unplaced[len(m.Unplaced)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

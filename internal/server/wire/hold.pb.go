@@ -32,9 +32,10 @@ type Hold struct {
 	Floor  uint64   `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
 	Causes []uint64 `protobuf:"fixed64,3,rep,packed,name=causes,proto3" json:"causes,omitempty"` // Of every hold so far; see Standing.owed_holds.
 	// The rest is from level 5. See package standby.
-	SealedFor       uint64           `protobuf:"varint,170,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"`                  // The number of a Departure, or 0.
-	Copies          []*v1.SourceCopy `protobuf:"bytes,171,rep,name=copies,proto3" json:"copies,omitempty"`                                          // While the state is STANDBY.
-	InheritedFloors []*v1.RangeFloor `protobuf:"bytes,172,rep,name=inherited_floors,json=inheritedFloors,proto3" json:"inherited_floors,omitempty"` // They count in place of floor, until the next hold.
+	SealedFor       uint64              `protobuf:"varint,170,opt,name=sealed_for,json=sealedFor,proto3" json:"sealed_for,omitempty"`                  // The number of a Departure, or 0.
+	Copies          []*v1.SourceCopy    `protobuf:"bytes,171,rep,name=copies,proto3" json:"copies,omitempty"`                                          // While the state is STANDBY.
+	InheritedFloors []*v1.RangeFloor    `protobuf:"bytes,172,rep,name=inherited_floors,json=inheritedFloors,proto3" json:"inherited_floors,omitempty"` // They count in place of floor, until the next hold.
+	Unplaced        []*v1.UnplacedLines `protobuf:"bytes,190,rep,name=unplaced,proto3" json:"unplaced,omitempty"`                                      // From level 7 on, while the state is HELD.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -107,6 +108,13 @@ func (x *Hold) GetCopies() []*v1.SourceCopy {
 func (x *Hold) GetInheritedFloors() []*v1.RangeFloor {
 	if x != nil {
 		return x.InheritedFloors
+	}
+	return nil
+}
+
+func (x *Hold) GetUnplaced() []*v1.UnplacedLines {
+	if x != nil {
+		return x.Unplaced
 	}
 	return nil
 }
@@ -330,7 +338,7 @@ var File_wire_hold_proto protoreflect.FileDescriptor
 
 const file_wire_hold_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/hold.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1dintentledger/v1/standby.proto\x1a\x1cintentledger/v1/switch.proto\x1a\x0fwire/feed.proto\"\x85\x02\n" +
+	"\x0fwire/hold.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1dintentledger/v1/standby.proto\x1a\x1cintentledger/v1/switch.proto\x1a\x0fwire/feed.proto\"\xc2\x02\n" +
 	"\x04Hold\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.intentledger.v1.HoldStateR\x05state\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x16\n" +
@@ -338,7 +346,8 @@ const file_wire_hold_proto_rawDesc = "" +
 	"\n" +
 	"sealed_for\x18\xaa\x01 \x01(\x04R\tsealedFor\x124\n" +
 	"\x06copies\x18\xab\x01 \x03(\v2\x1b.intentledger.v1.SourceCopyR\x06copies\x12G\n" +
-	"\x10inherited_floors\x18\xac\x01 \x03(\v2\x1b.intentledger.v1.RangeFloorR\x0finheritedFloors\"=\n" +
+	"\x10inherited_floors\x18\xac\x01 \x03(\v2\x1b.intentledger.v1.RangeFloorR\x0finheritedFloors\x12;\n" +
+	"\bunplaced\x18\xbe\x01 \x03(\v2\x1e.intentledger.v1.UnplacedLinesR\bunplaced\"=\n" +
 	"\vReleaseHold\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\arecount\x18n \x01(\x04R\arecount\"\x9c\x02\n" +
@@ -377,21 +386,23 @@ var file_wire_hold_proto_goTypes = []any{
 	(v1.HoldState)(0),           // 4: intentledger.v1.HoldState
 	(*v1.SourceCopy)(nil),       // 5: intentledger.v1.SourceCopy
 	(*v1.RangeFloor)(nil),       // 6: intentledger.v1.RangeFloor
-	(*v1.CopyTasksRequest)(nil), // 7: intentledger.v1.CopyTasksRequest
-	(*ArchivePages)(nil),        // 8: intentledger.wire.ArchivePages
+	(*v1.UnplacedLines)(nil),    // 7: intentledger.v1.UnplacedLines
+	(*v1.CopyTasksRequest)(nil), // 8: intentledger.v1.CopyTasksRequest
+	(*ArchivePages)(nil),        // 9: intentledger.wire.ArchivePages
 }
 var file_wire_hold_proto_depIdxs = []int32{
 	4, // 0: intentledger.wire.Hold.state:type_name -> intentledger.v1.HoldState
 	5, // 1: intentledger.wire.Hold.copies:type_name -> intentledger.v1.SourceCopy
 	6, // 2: intentledger.wire.Hold.inherited_floors:type_name -> intentledger.v1.RangeFloor
-	3, // 3: intentledger.wire.Restore.changes:type_name -> intentledger.wire.RestoredFacts
-	7, // 4: intentledger.wire.Restore.copy:type_name -> intentledger.v1.CopyTasksRequest
-	8, // 5: intentledger.wire.Restore.events:type_name -> intentledger.wire.ArchivePages
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 3: intentledger.wire.Hold.unplaced:type_name -> intentledger.v1.UnplacedLines
+	3, // 4: intentledger.wire.Restore.changes:type_name -> intentledger.wire.RestoredFacts
+	8, // 5: intentledger.wire.Restore.copy:type_name -> intentledger.v1.CopyTasksRequest
+	9, // 6: intentledger.wire.Restore.events:type_name -> intentledger.wire.ArchivePages
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_wire_hold_proto_init() }

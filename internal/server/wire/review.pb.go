@@ -48,10 +48,13 @@ type Review struct {
 	// With an import: a claim of another task has its token, and another receipt.
 	TokenIsShared bool `protobuf:"varint,9,opt,name=token_is_shared,json=tokenIsShared,proto3" json:"token_is_shared,omitempty"`
 	// With an upkeep: the time that counts towards a retention period. With none, all does.
-	Seen          *SeenTime      `protobuf:"bytes,12,opt,name=seen,proto3" json:"seen,omitempty"`
-	Idle          *Idle          `protobuf:"bytes,140,opt,name=idle,proto3" json:"idle,omitempty"`                            // With an upkeep.
-	SpanUnits     []*v1.KindUnit `protobuf:"bytes,141,rep,name=span_units,json=spanUnits,proto3" json:"span_units,omitempty"` // With an upkeep, from level 6 on: those that the namespace has stated.
-	Starts        []*PeriodStart `protobuf:"bytes,142,rep,name=starts,proto3" json:"starts,omitempty"`                        // With an upkeep of an account's settings, from level 7 on: these are to be kept there.
+	Seen      *SeenTime      `protobuf:"bytes,12,opt,name=seen,proto3" json:"seen,omitempty"`
+	Idle      *Idle          `protobuf:"bytes,140,opt,name=idle,proto3" json:"idle,omitempty"`                            // With an upkeep.
+	SpanUnits []*v1.KindUnit `protobuf:"bytes,141,rep,name=span_units,json=spanUnits,proto3" json:"span_units,omitempty"` // With an upkeep, from level 6 on: those that the namespace has stated.
+	Starts    []*PeriodStart `protobuf:"bytes,142,rep,name=starts,proto3" json:"starts,omitempty"`                        // With an upkeep of an account's settings, from level 7 on: these are to be kept there.
+	// With an upkeep, from level 7 on: a task has this name, whose NFC form is the upkeep's. If no task has that, none may have it.
+	OtherSpelling string            `protobuf:"bytes,143,opt,name=other_spelling,json=otherSpelling,proto3" json:"other_spelling,omitempty"`
+	Unplaced      *v1.UnplacedLines `protobuf:"bytes,190,opt,name=unplaced,proto3" json:"unplaced,omitempty"` // With an upkeep that names its provider, from level 7 on: this is for that partition's hold.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +271,20 @@ func (x *Review) GetSpanUnits() []*v1.KindUnit {
 func (x *Review) GetStarts() []*PeriodStart {
 	if x != nil {
 		return x.Starts
+	}
+	return nil
+}
+
+func (x *Review) GetOtherSpelling() string {
+	if x != nil {
+		return x.OtherSpelling
+	}
+	return ""
+}
+
+func (x *Review) GetUnplaced() *v1.UnplacedLines {
+	if x != nil {
+		return x.Unplaced
 	}
 	return nil
 }
@@ -672,7 +689,8 @@ type NameQuery struct {
 	From           *NamePlace             `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	Limit          uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	EveryNamespace bool                   `protobuf:"varint,5,opt,name=every_namespace,json=everyNamespace,proto3" json:"every_namespace,omitempty"`
-	FirstHash      uint64                 `protobuf:"varint,6,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"` // Of the partition that is asked. Set by the node.
+	FirstHash      uint64                 `protobuf:"varint,6,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`                // Of the partition that is asked. Set by the node.
+	OnlyUncomposed bool                   `protobuf:"varint,7,opt,name=only_uncomposed,json=onlyUncomposed,proto3" json:"only_uncomposed,omitempty"` // Only names that are not in NFC match.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -747,6 +765,13 @@ func (x *NameQuery) GetFirstHash() uint64 {
 		return x.FirstHash
 	}
 	return 0
+}
+
+func (x *NameQuery) GetOnlyUncomposed() bool {
+	if x != nil {
+		return x.OnlyUncomposed
+	}
+	return false
 }
 
 // A place in a search of names. All partitions go through their ranges of hashes side by side, so
@@ -1239,7 +1264,8 @@ var File_wire_review_proto protoreflect.FileDescriptor
 
 const file_wire_review_proto_rawDesc = "" +
 	"\n" +
-	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/review.proto\x1a\x13wire/accounts.proto\x1a\x10wire/clock.proto\x1a\x0fwire/feed.proto\x1a\x11wire/search.proto\"\xb6\t\n" +
+	"\x11wire/review.proto\x12\x11intentledger.wire\x1a\x1eintentledger/v1/accounts.proto\x1a\x1bintentledger/v1/admin.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/review.proto\x1a\x13wire/accounts.proto\x1a\x10wire/clock.proto\x1a\x0fwire/feed.proto\x1a\x11wire/search.proto\"\x9b\n" +
+	"\n" +
 	"\x06Review\x129\n" +
 	"\x05close\x18\x01 \x01(\v2!.intentledger.v1.CloseTaskRequestH\x00R\x05close\x12\x18\n" +
 	"\x06upkeep\x18\x02 \x01(\tH\x00R\x06upkeep\x128\n" +
@@ -1264,7 +1290,9 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x04idle\x18\x8c\x01 \x01(\v2\x17.intentledger.wire.IdleR\x04idle\x129\n" +
 	"\n" +
 	"span_units\x18\x8d\x01 \x03(\v2\x19.intentledger.v1.KindUnitR\tspanUnits\x127\n" +
-	"\x06starts\x18\x8e\x01 \x03(\v2\x1e.intentledger.wire.PeriodStartR\x06startsB\x06\n" +
+	"\x06starts\x18\x8e\x01 \x03(\v2\x1e.intentledger.wire.PeriodStartR\x06starts\x12&\n" +
+	"\x0eother_spelling\x18\x8f\x01 \x01(\tR\rotherSpelling\x12;\n" +
+	"\bunplaced\x18\xbe\x01 \x01(\v2\x1e.intentledger.v1.UnplacedLinesR\bunplacedB\x06\n" +
 	"\x04kind\"\x18\n" +
 	"\x04Idle\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\"K\n" +
@@ -1288,7 +1316,7 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x05names\x18\b \x01(\v2\x1b.intentledger.wire.NamePageR\x05names\x12=\n" +
 	"\aaccount\x18n \x01(\v2#.intentledger.v1.GetAccountResponseR\aaccount\x12A\n" +
 	"\baccounts\x18o \x01(\v2%.intentledger.v1.ListAccountsResponseR\baccounts\x127\n" +
-	"\x05slots\x18p \x01(\v2!.intentledger.v1.GetSlotsResponseR\x05slots\"\xcf\x01\n" +
+	"\x05slots\x18p \x01(\v2!.intentledger.v1.GetSlotsResponseR\x05slots\"\xf8\x01\n" +
 	"\tNameQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bcontains\x18\x02 \x01(\tR\bcontains\x120\n" +
@@ -1296,7 +1324,8 @@ const file_wire_review_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12'\n" +
 	"\x0fevery_namespace\x18\x05 \x01(\bR\x0eeveryNamespace\x12\x1d\n" +
 	"\n" +
-	"first_hash\x18\x06 \x01(\x04R\tfirstHash\"U\n" +
+	"first_hash\x18\x06 \x01(\x04R\tfirstHash\x12'\n" +
+	"\x0fonly_uncomposed\x18\a \x01(\bR\x0eonlyUncomposed\"U\n" +
 	"\tNamePlace\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
@@ -1379,18 +1408,19 @@ var file_wire_review_proto_goTypes = []any{
 	(*SeenTime)(nil),                // 23: intentledger.wire.SeenTime
 	(*v1.KindUnit)(nil),             // 24: intentledger.v1.KindUnit
 	(*PeriodStart)(nil),             // 25: intentledger.wire.PeriodStart
-	(*v1.DescribeTaskResponse)(nil), // 26: intentledger.v1.DescribeTaskResponse
-	(*v1.GetHistoryResponse)(nil),   // 27: intentledger.v1.GetHistoryResponse
-	(*FeedPage)(nil),                // 28: intentledger.wire.FeedPage
-	(*SurveyPage)(nil),              // 29: intentledger.wire.SurveyPage
-	(*v1.ImportResponse)(nil),       // 30: intentledger.v1.ImportResponse
-	(*v1.Claim)(nil),                // 31: intentledger.v1.Claim
-	(*v1.CountWaitingResponse)(nil), // 32: intentledger.v1.CountWaitingResponse
-	(*v1.GetAccountResponse)(nil),   // 33: intentledger.v1.GetAccountResponse
-	(*v1.ListAccountsResponse)(nil), // 34: intentledger.v1.ListAccountsResponse
-	(*v1.GetSlotsResponse)(nil),     // 35: intentledger.v1.GetSlotsResponse
-	(v1.ClaimState)(0),              // 36: intentledger.v1.ClaimState
-	(*v1.WaitingClaim)(nil),         // 37: intentledger.v1.WaitingClaim
+	(*v1.UnplacedLines)(nil),        // 26: intentledger.v1.UnplacedLines
+	(*v1.DescribeTaskResponse)(nil), // 27: intentledger.v1.DescribeTaskResponse
+	(*v1.GetHistoryResponse)(nil),   // 28: intentledger.v1.GetHistoryResponse
+	(*FeedPage)(nil),                // 29: intentledger.wire.FeedPage
+	(*SurveyPage)(nil),              // 30: intentledger.wire.SurveyPage
+	(*v1.ImportResponse)(nil),       // 31: intentledger.v1.ImportResponse
+	(*v1.Claim)(nil),                // 32: intentledger.v1.Claim
+	(*v1.CountWaitingResponse)(nil), // 33: intentledger.v1.CountWaitingResponse
+	(*v1.GetAccountResponse)(nil),   // 34: intentledger.v1.GetAccountResponse
+	(*v1.ListAccountsResponse)(nil), // 35: intentledger.v1.ListAccountsResponse
+	(*v1.GetSlotsResponse)(nil),     // 36: intentledger.v1.GetSlotsResponse
+	(v1.ClaimState)(0),              // 37: intentledger.v1.ClaimState
+	(*v1.WaitingClaim)(nil),         // 38: intentledger.v1.WaitingClaim
 }
 var file_wire_review_proto_depIdxs = []int32{
 	12, // 0: intentledger.wire.Review.close:type_name -> intentledger.v1.CloseTaskRequest
@@ -1412,30 +1442,31 @@ var file_wire_review_proto_depIdxs = []int32{
 	1,  // 16: intentledger.wire.Review.idle:type_name -> intentledger.wire.Idle
 	24, // 17: intentledger.wire.Review.span_units:type_name -> intentledger.v1.KindUnit
 	25, // 18: intentledger.wire.Review.starts:type_name -> intentledger.wire.PeriodStart
-	26, // 19: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
-	27, // 20: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
-	10, // 21: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
-	28, // 22: intentledger.wire.ReviewReply.feed:type_name -> intentledger.wire.FeedPage
-	29, // 23: intentledger.wire.ReviewReply.survey:type_name -> intentledger.wire.SurveyPage
-	30, // 24: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
-	31, // 25: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
-	32, // 26: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
-	7,  // 27: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
-	33, // 28: intentledger.wire.ReviewReply.account:type_name -> intentledger.v1.GetAccountResponse
-	34, // 29: intentledger.wire.ReviewReply.accounts:type_name -> intentledger.v1.ListAccountsResponse
-	35, // 30: intentledger.wire.ReviewReply.slots:type_name -> intentledger.v1.GetSlotsResponse
-	6,  // 31: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
-	6,  // 32: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
-	6,  // 33: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
-	9,  // 34: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
-	36, // 35: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
-	11, // 36: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
-	37, // 37: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	26, // 19: intentledger.wire.Review.unplaced:type_name -> intentledger.v1.UnplacedLines
+	27, // 20: intentledger.wire.ReviewReply.task:type_name -> intentledger.v1.DescribeTaskResponse
+	28, // 21: intentledger.wire.ReviewReply.history:type_name -> intentledger.v1.GetHistoryResponse
+	10, // 22: intentledger.wire.ReviewReply.waiting:type_name -> intentledger.wire.WaitingPage
+	29, // 23: intentledger.wire.ReviewReply.feed:type_name -> intentledger.wire.FeedPage
+	30, // 24: intentledger.wire.ReviewReply.survey:type_name -> intentledger.wire.SurveyPage
+	31, // 25: intentledger.wire.ReviewReply.import:type_name -> intentledger.v1.ImportResponse
+	32, // 26: intentledger.wire.ReviewReply.found:type_name -> intentledger.v1.Claim
+	33, // 27: intentledger.wire.ReviewReply.backlogs:type_name -> intentledger.v1.CountWaitingResponse
+	7,  // 28: intentledger.wire.ReviewReply.names:type_name -> intentledger.wire.NamePage
+	34, // 29: intentledger.wire.ReviewReply.account:type_name -> intentledger.v1.GetAccountResponse
+	35, // 30: intentledger.wire.ReviewReply.accounts:type_name -> intentledger.v1.ListAccountsResponse
+	36, // 31: intentledger.wire.ReviewReply.slots:type_name -> intentledger.v1.GetSlotsResponse
+	6,  // 32: intentledger.wire.NameQuery.from:type_name -> intentledger.wire.NamePlace
+	6,  // 33: intentledger.wire.NamePage.tasks:type_name -> intentledger.wire.NamePlace
+	6,  // 34: intentledger.wire.NamePage.next:type_name -> intentledger.wire.NamePlace
+	9,  // 35: intentledger.wire.WaitingQuery.after:type_name -> intentledger.wire.WaitingPlace
+	37, // 36: intentledger.wire.WaitingQuery.state:type_name -> intentledger.v1.ClaimState
+	11, // 37: intentledger.wire.WaitingPage.waiters:type_name -> intentledger.wire.Waiter
+	38, // 38: intentledger.wire.Waiter.claim:type_name -> intentledger.v1.WaitingClaim
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_wire_review_proto_init() }

@@ -46,6 +46,8 @@ const (
 	ReviewSetFeedProcedure = "/intentledger.v1.Review/SetFeed"
 	// ReviewListCallsProcedure is the procedure name of the Review's ListCalls RPC.
 	ReviewListCallsProcedure = "/intentledger.v1.Review/ListCalls"
+	// ReviewNoteUnplacedProcedure is the procedure name of the Review's NoteUnplaced RPC.
+	ReviewNoteUnplacedProcedure = "/intentledger.v1.Review/NoteUnplaced"
 	// ReviewSearchClaimsProcedure is the procedure name of the Review's SearchClaims RPC.
 	ReviewSearchClaimsProcedure = "/intentledger.v1.Review/SearchClaims"
 	// ReviewSetIndexProcedure is the procedure name of the Review's SetIndex RPC.
@@ -138,6 +140,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("ListCalls"),
 			Procedure:  ReviewListCallsProcedure,
+		}
+	})
+	reviewNoteUnplacedSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_intentledger_v1_review_proto.Services().ByName("Review").Methods().ByName("NoteUnplaced"),
+			Procedure:  ReviewNoteUnplacedProcedure,
 		}
 	})
 	reviewSearchClaimsSpec = sync.OnceValue(func() connect.Spec {
@@ -260,6 +269,8 @@ type ReviewClient interface {
 	SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error)
 	// One provider's calls, for comparing with its statement. There is no index of them either.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
+	// Tells a held ledger how many lines of a statement it still lacks. Any keep the hold from being released. Needs an operator.
+	NoteUnplaced(context.Context, *v1.NoteUnplacedRequest) (*v1.NoteUnplacedResponse, error)
 	// A search reads every task, unless an operator has turned the index on.
 	SearchClaims(context.Context, *v1.SearchClaimsRequest) (*v1.SearchClaimsResponse, error)
 	SetIndex(context.Context, *v1.SetIndexRequest) (*v1.SetIndexResponse, error)
@@ -309,6 +320,8 @@ type ReviewHandler interface {
 	SetFeed(context.Context, *v1.SetFeedRequest) (*v1.SetFeedResponse, error)
 	// One provider's calls, for comparing with its statement. There is no index of them either.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
+	// Tells a held ledger how many lines of a statement it still lacks. Any keep the hold from being released. Needs an operator.
+	NoteUnplaced(context.Context, *v1.NoteUnplacedRequest) (*v1.NoteUnplacedResponse, error)
 	// A search reads every task, unless an operator has turned the index on.
 	SearchClaims(context.Context, *v1.SearchClaimsRequest) (*v1.SearchClaimsResponse, error)
 	SetIndex(context.Context, *v1.SetIndexRequest) (*v1.SetIndexResponse, error)
@@ -345,6 +358,7 @@ func RegisterReviewHandler(server *connect.Server, svc ReviewHandler) {
 		connect.Method{Spec: reviewReadFeedSpec(), Handler: adapter.readFeed},
 		connect.Method{Spec: reviewSetFeedSpec(), Handler: adapter.setFeed},
 		connect.Method{Spec: reviewListCallsSpec(), Handler: adapter.listCalls},
+		connect.Method{Spec: reviewNoteUnplacedSpec(), Handler: adapter.noteUnplaced},
 		connect.Method{Spec: reviewSearchClaimsSpec(), Handler: adapter.searchClaims},
 		connect.Method{Spec: reviewSetIndexSpec(), Handler: adapter.setIndex},
 		connect.Method{Spec: reviewListSpendingSpec(), Handler: adapter.listSpending},
@@ -399,6 +413,10 @@ func (UnimplementedReviewHandler) SetFeed(context.Context, *v1.SetFeedRequest) (
 
 func (UnimplementedReviewHandler) ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.ListCalls is not implemented")
+}
+
+func (UnimplementedReviewHandler) NoteUnplaced(context.Context, *v1.NoteUnplacedRequest) (*v1.NoteUnplacedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "intentledger.v1.Review.NoteUnplaced is not implemented")
 }
 
 func (UnimplementedReviewHandler) SearchClaims(context.Context, *v1.SearchClaimsRequest) (*v1.SearchClaimsResponse, error) {
@@ -528,6 +546,14 @@ func (c *reviewClient) SetFeed(ctx context.Context, req *v1.SetFeedRequest) (*v1
 func (c *reviewClient) ListCalls(ctx context.Context, req *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
 	var res v1.ListCallsResponse
 	if err := c.client.CallUnary(ctx, reviewListCallsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *reviewClient) NoteUnplaced(ctx context.Context, req *v1.NoteUnplacedRequest) (*v1.NoteUnplacedResponse, error) {
+	var res v1.NoteUnplacedResponse
+	if err := c.client.CallUnary(ctx, reviewNoteUnplacedSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -749,6 +775,18 @@ func (h reviewHandler) listCalls(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.ListCalls(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h reviewHandler) noteUnplaced(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.NoteUnplacedRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.NoteUnplaced(ctx, &req)
 	if err != nil {
 		return err
 	}

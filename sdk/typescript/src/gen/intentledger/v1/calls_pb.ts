@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file intentledger/v1/calls.proto.
  */
 export const file_intentledger_v1_calls: GenFile = /*@__PURE__*/
-  fileDesc("ChtpbnRlbnRsZWRnZXIvdjEvY2FsbHMucHJvdG8SD2ludGVudGxlZGdlci52MSJZChBMaXN0Q2FsbHNSZXF1ZXN0EhAKCHByb3ZpZGVyGAEgASgJEhEKCXBhcnRpdGlvbhgCIAEoDRIOCgZjdXJzb3IYAyABKAkSEAoIaWRfZmllbGQYBCABKAkidQoRTGlzdENhbGxzUmVzcG9uc2USDAoEaGVsZBgKIAEoCBIsCgVjYWxscxgBIAMoCzIdLmludGVudGxlZGdlci52MS5Qcm92aWRlckNhbGwSEwoLbmV4dF9jdXJzb3IYAiABKAkSDwoHcmVzdF91cxgDIAEoBCKtBAoMUHJvdmlkZXJDYWxsEgwKBHRhc2sYASABKAkSDQoFdG9rZW4YAiABKAkSCgoCaWQYAyABKAkSMgoMcmVjZWlwdF9mb3JtGAQgASgOMhwuaW50ZW50bGVkZ2VyLnYxLlJlY2VpcHRGb3JtEhUKDWNsYWltZWRfYXRfbXMYBSABKAMSKgoFc3RhdGUYBiABKA4yGy5pbnRlbnRsZWRnZXIudjEuQ2xhaW1TdGF0ZRIPCgdwZW5kaW5nGAcgASgIEg0KBWVuZGVkGAggASgIEikKB3B1cnBvc2UYCSABKA4yGC5pbnRlbnRsZWRnZXIudjEuUHVycG9zZRITCgZhbW91bnQYCiABKANIAIgBARISCgV0b3RhbBgLIAEoA0gBiAEBEhAKCGN1cnJlbmN5GAwgASgJEgwKBHNhbGUYDSABKAkSEQoJbGFzdF9wYXJ0GA4gASgJEhEKCXNhbGVfcGFpZBgPIAEoAxIVCghyZXR1cm5lZBgQIAEoA0gCiAEBEhcKD2NhbmNlbGxlZF9hdF9tcxgRIAEoAxILCgNrZXkYEiABKAkSJwoGaW50ZW50GBMgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBIMCgRzdGVwGBQgASgJEhUKDXJlbGVhc2VzX3Jlc3QYFSABKAgSFgoOZmFpbGVkX2NhbmNlbHMYFiABKA1CCQoHX2Ftb3VudEIICgZfdG90YWxCCwoJX3JldHVybmVkKnQKC1JlY2VpcHRGb3JtEhwKGFJFQ0VJUFRfRk9STV9VTlNQRUNJRklFRBAAEhUKEVJFQ0VJUFRfRk9STV9CQVJFEAESFwoTUkVDRUlQVF9GT1JNX1NUUklORxACEhcKE1JFQ0VJUFRfRk9STV9PQkpFQ1QQA0IrWilpbnRlbnRsZWRnZXIvYXBpL2ludGVudGxlZGdlci92MTtsZWRnZXJ2MWIGcHJvdG8z", [file_intentledger_v1_ledger, file_intentledger_v1_money]);
+  fileDesc("ChtpbnRlbnRsZWRnZXIvdjEvY2FsbHMucHJvdG8SD2ludGVudGxlZGdlci52MSJZChBMaXN0Q2FsbHNSZXF1ZXN0EhAKCHByb3ZpZGVyGAEgASgJEhEKCXBhcnRpdGlvbhgCIAEoDRIOCgZjdXJzb3IYAyABKAkSEAoIaWRfZmllbGQYBCABKAkidQoRTGlzdENhbGxzUmVzcG9uc2USDAoEaGVsZBgKIAEoCBIsCgVjYWxscxgBIAMoCzIdLmludGVudGxlZGdlci52MS5Qcm92aWRlckNhbGwSEwoLbmV4dF9jdXJzb3IYAiABKAkSDwoHcmVzdF91cxgDIAEoBCKtBAoMUHJvdmlkZXJDYWxsEgwKBHRhc2sYASABKAkSDQoFdG9rZW4YAiABKAkSCgoCaWQYAyABKAkSMgoMcmVjZWlwdF9mb3JtGAQgASgOMhwuaW50ZW50bGVkZ2VyLnYxLlJlY2VpcHRGb3JtEhUKDWNsYWltZWRfYXRfbXMYBSABKAMSKgoFc3RhdGUYBiABKA4yGy5pbnRlbnRsZWRnZXIudjEuQ2xhaW1TdGF0ZRIPCgdwZW5kaW5nGAcgASgIEg0KBWVuZGVkGAggASgIEikKB3B1cnBvc2UYCSABKA4yGC5pbnRlbnRsZWRnZXIudjEuUHVycG9zZRITCgZhbW91bnQYCiABKANIAIgBARISCgV0b3RhbBgLIAEoA0gBiAEBEhAKCGN1cnJlbmN5GAwgASgJEgwKBHNhbGUYDSABKAkSEQoJbGFzdF9wYXJ0GA4gASgJEhEKCXNhbGVfcGFpZBgPIAEoAxIVCghyZXR1cm5lZBgQIAEoA0gCiAEBEhcKD2NhbmNlbGxlZF9hdF9tcxgRIAEoAxILCgNrZXkYEiABKAkSJwoGaW50ZW50GBMgASgLMhcuaW50ZW50bGVkZ2VyLnYxLkludGVudBIMCgRzdGVwGBQgASgJEhUKDXJlbGVhc2VzX3Jlc3QYFSABKAgSFgoOZmFpbGVkX2NhbmNlbHMYFiABKA1CCQoHX2Ftb3VudEIICgZfdG90YWxCCwoJX3JldHVybmVkIkkKE05vdGVVbnBsYWNlZFJlcXVlc3QSEAoIcHJvdmlkZXIYASABKAkSEQoJc3RhdGVtZW50GAIgASgJEg0KBWxpbmVzGAMgASgNIhYKFE5vdGVVbnBsYWNlZFJlc3BvbnNlKnQKC1JlY2VpcHRGb3JtEhwKGFJFQ0VJUFRfRk9STV9VTlNQRUNJRklFRBAAEhUKEVJFQ0VJUFRfRk9STV9CQVJFEAESFwoTUkVDRUlQVF9GT1JNX1NUUklORxACEhcKE1JFQ0VJUFRfRk9STV9PQkpFQ1QQA0IrWilpbnRlbnRsZWRnZXIvYXBpL2ludGVudGxlZGdlci92MTtsZWRnZXJ2MWIGcHJvdG8z", [file_intentledger_v1_ledger, file_intentledger_v1_money]);
 
 /**
  * Goes through a page of one partition's stored tasks.
@@ -251,6 +251,50 @@ export type ProviderCall = Message<"intentledger.v1.ProviderCall"> & {
  */
 export const ProviderCallSchema: GenMessage<ProviderCall> = /*@__PURE__*/
   messageDesc(file_intentledger_v1_calls, 2);
+
+/**
+ * It replaces the last one for that statement. From cluster level 7 on. A ledger that is not held ignores it.
+ *
+ * @generated from message intentledger.v1.NoteUnplacedRequest
+ */
+export type NoteUnplacedRequest = Message<"intentledger.v1.NoteUnplacedRequest"> & {
+  /**
+   * @generated from field: string provider = 1;
+   */
+  provider: string;
+
+  /**
+   * Its name.
+   *
+   * @generated from field: string statement = 2;
+   */
+  statement: string;
+
+  /**
+   * @generated from field: uint32 lines = 3;
+   */
+  lines: number;
+};
+
+/**
+ * Describes the message intentledger.v1.NoteUnplacedRequest.
+ * Use `create(NoteUnplacedRequestSchema)` to create a new message.
+ */
+export const NoteUnplacedRequestSchema: GenMessage<NoteUnplacedRequest> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_calls, 3);
+
+/**
+ * @generated from message intentledger.v1.NoteUnplacedResponse
+ */
+export type NoteUnplacedResponse = Message<"intentledger.v1.NoteUnplacedResponse"> & {
+};
+
+/**
+ * Describes the message intentledger.v1.NoteUnplacedResponse.
+ * Use `create(NoteUnplacedResponseSchema)` to create a new message.
+ */
+export const NoteUnplacedResponseSchema: GenMessage<NoteUnplacedResponse> = /*@__PURE__*/
+  messageDesc(file_intentledger_v1_calls, 4);
 
 /**
  * How a receipt holds its id.

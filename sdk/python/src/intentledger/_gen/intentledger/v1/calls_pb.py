@@ -9,7 +9,7 @@
 
 from __future__ import annotations
 
-from typing import Literal, TYPE_CHECKING, TypeAlias
+from typing import Literal, NoReturn, TYPE_CHECKING, TypeAlias
 
 from protobuf import Enum, Message
 from protobuf._codegen import file_desc
@@ -317,6 +317,68 @@ class ProviderCall(Message[_ProviderCallFields]):
         releases_rest: bool
         failed_cancels: int
 
+_NoteUnplacedRequestFields: TypeAlias = Literal["provider", "statement", "lines"]
+
+class NoteUnplacedRequest(Message[_NoteUnplacedRequestFields]):
+    """
+    It replaces the last one for that statement. From cluster level 7 on. A ledger that is not held ignores it.
+
+    ```proto
+    message intentledger.v1.NoteUnplacedRequest
+    ```
+
+    Attributes:
+        provider:
+            ```proto
+            string provider = 1;
+            ```
+        statement:
+            Its name.
+
+            ```proto
+            string statement = 2;
+            ```
+        lines:
+            ```proto
+            uint32 lines = 3;
+            ```
+    """
+
+    __slots__ = ("provider", "statement", "lines")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            provider: str = "",
+            statement: str = "",
+            lines: int = 0,
+        ) -> None:
+            pass
+
+        provider: str
+        statement: str
+        lines: int
+
+_NoteUnplacedResponseFields: TypeAlias = NoReturn
+
+class NoteUnplacedResponse(Message[_NoteUnplacedResponseFields]):
+    """
+    ```proto
+    message intentledger.v1.NoteUnplacedResponse
+    ```
+    """
+
+    __slots__ = ()
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+        ) -> None:
+            pass
+
 class ReceiptForm(Enum):
     """
     How a receipt holds its id.
@@ -357,7 +419,7 @@ class ReceiptForm(Enum):
 
 
 _DESC = file_desc(
-    b'\n\x1bintentledger/v1/calls.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto"\x7f\n\x10ListCallsRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x1c\n\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x19\n\x08id_field\x18\x04 \x01(\tR\x07idField"\x96\x01\n\x11ListCallsResponse\x12\x12\n\x04held\x18\n \x01(\x08R\x04held\x123\n\x05calls\x18\x01 \x03(\x0b2\x1d.intentledger.v1.ProviderCallR\x05calls\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x17\n\x07rest_us\x18\x03 \x01(\x04R\x06restUs"\xf4\x05\n\x0cProviderCall\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x0e\n\x02id\x18\x03 \x01(\tR\x02id\x12?\n\x0creceipt_form\x18\x04 \x01(\x0e2\x1c.intentledger.v1.ReceiptFormR\x0breceiptForm\x12"\n\rclaimed_at_ms\x18\x05 \x01(\x03R\x0bclaimedAtMs\x121\n\x05state\x18\x06 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x18\n\x07pending\x18\x07 \x01(\x08R\x07pending\x12\x14\n\x05ended\x18\x08 \x01(\x08R\x05ended\x122\n\x07purpose\x18\t \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x1b\n\x06amount\x18\n \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x19\n\x05total\x18\x0b \x01(\x03H\x01R\x05total\x88\x01\x01\x12\x1a\n\x08currency\x18\x0c \x01(\tR\x08currency\x12\x12\n\x04sale\x18\r \x01(\tR\x04sale\x12\x1b\n\tlast_part\x18\x0e \x01(\tR\x08lastPart\x12\x1b\n\tsale_paid\x18\x0f \x01(\x03R\x08salePaid\x12\x1f\n\x08returned\x18\x10 \x01(\x03H\x02R\x08returned\x88\x01\x01\x12&\n\x0fcancelled_at_ms\x18\x11 \x01(\x03R\rcancelledAtMs\x12\x10\n\x03key\x18\x12 \x01(\tR\x03key\x12/\n\x06intent\x18\x13 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x12\n\x04step\x18\x14 \x01(\tR\x04step\x12#\n\rreleases_rest\x18\x15 \x01(\x08R\x0creleasesRest\x12%\n\x0efailed_cancels\x18\x16 \x01(\rR\rfailedCancelsB\t\n\x07_amountB\x08\n\x06_totalB\x0b\n\t_returned*t\n\x0bReceiptForm\x12\x1c\n\x18RECEIPT_FORM_UNSPECIFIED\x10\x00\x12\x15\n\x11RECEIPT_FORM_BARE\x10\x01\x12\x17\n\x13RECEIPT_FORM_STRING\x10\x02\x12\x17\n\x13RECEIPT_FORM_OBJECT\x10\x03B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1bintentledger/v1/calls.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto"\x7f\n\x10ListCallsRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x1c\n\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x19\n\x08id_field\x18\x04 \x01(\tR\x07idField"\x96\x01\n\x11ListCallsResponse\x12\x12\n\x04held\x18\n \x01(\x08R\x04held\x123\n\x05calls\x18\x01 \x03(\x0b2\x1d.intentledger.v1.ProviderCallR\x05calls\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x17\n\x07rest_us\x18\x03 \x01(\x04R\x06restUs"\xf4\x05\n\x0cProviderCall\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x0e\n\x02id\x18\x03 \x01(\tR\x02id\x12?\n\x0creceipt_form\x18\x04 \x01(\x0e2\x1c.intentledger.v1.ReceiptFormR\x0breceiptForm\x12"\n\rclaimed_at_ms\x18\x05 \x01(\x03R\x0bclaimedAtMs\x121\n\x05state\x18\x06 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x18\n\x07pending\x18\x07 \x01(\x08R\x07pending\x12\x14\n\x05ended\x18\x08 \x01(\x08R\x05ended\x122\n\x07purpose\x18\t \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x1b\n\x06amount\x18\n \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x19\n\x05total\x18\x0b \x01(\x03H\x01R\x05total\x88\x01\x01\x12\x1a\n\x08currency\x18\x0c \x01(\tR\x08currency\x12\x12\n\x04sale\x18\r \x01(\tR\x04sale\x12\x1b\n\tlast_part\x18\x0e \x01(\tR\x08lastPart\x12\x1b\n\tsale_paid\x18\x0f \x01(\x03R\x08salePaid\x12\x1f\n\x08returned\x18\x10 \x01(\x03H\x02R\x08returned\x88\x01\x01\x12&\n\x0fcancelled_at_ms\x18\x11 \x01(\x03R\rcancelledAtMs\x12\x10\n\x03key\x18\x12 \x01(\tR\x03key\x12/\n\x06intent\x18\x13 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x12\n\x04step\x18\x14 \x01(\tR\x04step\x12#\n\rreleases_rest\x18\x15 \x01(\x08R\x0creleasesRest\x12%\n\x0efailed_cancels\x18\x16 \x01(\rR\rfailedCancelsB\t\n\x07_amountB\x08\n\x06_totalB\x0b\n\t_returned"e\n\x13NoteUnplacedRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x1c\n\tstatement\x18\x02 \x01(\tR\tstatement\x12\x14\n\x05lines\x18\x03 \x01(\rR\x05lines"\x16\n\x14NoteUnplacedResponse*t\n\x0bReceiptForm\x12\x1c\n\x18RECEIPT_FORM_UNSPECIFIED\x10\x00\x12\x15\n\x11RECEIPT_FORM_BARE\x10\x01\x12\x17\n\x13RECEIPT_FORM_STRING\x10\x02\x12\x17\n\x13RECEIPT_FORM_OBJECT\x10\x03B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         ledger_pb.desc(),
         money_pb.desc(),
@@ -366,6 +428,8 @@ _DESC = file_desc(
         "ListCallsRequest": ListCallsRequest,
         "ListCallsResponse": ListCallsResponse,
         "ProviderCall": ProviderCall,
+        "NoteUnplacedRequest": NoteUnplacedRequest,
+        "NoteUnplacedResponse": NoteUnplacedResponse,
         "ReceiptForm": ReceiptForm,
     },
 )
