@@ -54,7 +54,7 @@ func (t rulebook) mayFallInGap(r *v1.ClaimRequest, v *claimVerdict) bool {
 		return false
 	}
 	toCome := func(b *bookedCall) bool { return b.reachedBy != s.began && !t.movedNothing(b) }
-	if !slices.ContainsFunc(s.book.all(), toCome) && len(t.firstOwed(s, "", func(c *claim) bool { return !v.dry.accountsFor(c) })) == 0 {
+	if !slices.ContainsFunc(s.book.all(), toCome) && t.owesNothing(s) {
 		return false
 	}
 	kind := kindHash(v.slot.kind)

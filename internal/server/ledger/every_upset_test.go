@@ -315,7 +315,7 @@ func TestExhaustiveRetryWithAnIncompleteBookMakesNoOtherCall(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			eachStory(t, *everyCalls, func(s story, _ *worker, found *tally) {
 				calm := (&worker{world: newWorld(t, s.past, limit)}).run("s", s.program)
-				if !calm.finished() {
+				if !calm.finished() || hidesItsGap(calm) {
 					return
 				}
 				w := newWorld(t, s.past, limit)
@@ -330,4 +330,28 @@ func TestExhaustiveRetryWithAnIncompleteBookMakesNoOtherCall(t *testing.T) {
 			})
 		})
 	}
+}
+
+// hidesItsGap reports whether a run has a failed call of which an incomplete book leaves the ledger no sign: a refusal that was
+// never noted, a call that is made later after all, or one that would keep its second choice.
+func hidesItsGap(calm *worker) bool {
+	var failed []*move
+	for _, line := range calm.log {
+		told, _ := line.text.([]answer)
+		for i, answer := range told {
+			m := line.move.calls()[i]
+			granted := answer.word == "got" || answer.word == "declined"
+			if granted && slices.ContainsFunc(failed, func(earlier *move) bool { return earlier.what == m.what }) {
+				return true
+			}
+			switch {
+			case answer.word == "got" || answer.word == "kept" || m.cancels:
+			case m.ifDiffers == v1.IfDiffers_IF_DIFFERS_KEEP && granted, m.priced && answer.word == "UNMET", m.exclusive:
+				return true
+			case !granted:
+				failed = append(failed, m)
+			}
+		}
+	}
+	return false
 }
