@@ -230,7 +230,9 @@ func followsPrice(grant *v1.ClaimResponse) bool {
 		price += base.Amount
 	}
 	c := grant.Claim
-	return c.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND && !c.Unfounded && c.Amount == price-c.Refunded
+	// Refunded has a refund's own amount too, and that is no earlier one.
+	passesFallOn := c.Part.GetPurpose() == v1.Purpose_PURPOSE_REFUND && c.Amount == price-(c.Refunded-c.Part.Amount)
+	return c.Follows.GetHow() == v1.Succession_SUCCESSION_AMEND && !c.Unfounded && (c.Amount == price-c.Refunded || passesFallOn)
 }
 
 // judgeGroup takes the open claims as they were before any call of the group was made.
