@@ -14,7 +14,7 @@ import (
 func refusalsOf(claimID uint64) offset { return offset(claimID | signBit) }
 
 func (s *step) hasRefused(r *v1.ClaimRequest) bool {
-	return r.Seq != 0 && r.Dry == nil && len(s.seqs) > 0 && r.Seq <= s.seqIn(refusalsOf(hashClaimID(r)))
+	return s != nil && r.Seq != 0 && r.Dry == nil && len(s.seqs) > 0 && r.Seq <= s.seqIn(refusalsOf(hashClaimID(r)))
 }
 
 // maxRefusalsNoted bounds what an attempt that asks in a loop can write.
