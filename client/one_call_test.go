@@ -143,6 +143,6 @@ func aFinishedStepRefusesAnotherPricedCall(t *trip) {
 	}
 	wantErr(t, pay("pay", client.Effect{Intent: e.Intent, Provider: e.Provider, Call: e.Call}), client.ErrInvalid) // It has no request at all.
 	e = t.pricedPayment()
-	e.Currency = "no currency at all"
+	e.Exclusive = true // Only the ledger asks for its subject.
 	wantErr(t, pay("pay", e), client.ErrInvalid)
 }

@@ -107,7 +107,7 @@ def test_a_call_that_cannot_be_worked_out_gets_no_receipt_without_an_input(ledge
     with pytest.raises((KeyError, il.Invalid), match="`input`"):
         ledger.step(task, "hotel").call(book, "b")
     with pytest.raises(il.Invalid):  # Only the ledger refuses this one.
-        ledger.step(task, "hotel").perform(ROOM, hotel.book, provider=hotel.provider, request="b", needs=["no token"])
+        ledger.step(task, "hotel").perform(ROOM, hotel.book, provider=hotel.provider, request="b", exclusive=True)
 
 
 def test_another_decorator_runs_before_the_claim(ledger, task, hotel):

@@ -95,7 +95,7 @@ test("a finished step of one call hands its receipt to no call with bad argument
   const { step, stay } = await trip();
   await ledger.perform(step, stay);
   await assert.rejects(ledger.perform(step, { ...stay, inLoop: true }), { code: "invalid" });
-  await assert.rejects(ledger.perform(step, { ...stay, needs: ["no token"] }), { code: "invalid" }); // Only the ledger refuses this one.
+  await assert.rejects(ledger.perform(step, { ...stay, intent: { kind: "lodging" }, exclusive: true }), { code: "invalid" }); // Only the ledger refuses this one.
 });
 
 test("a step of one call needs an input if its tool is wrapped", async () => {
