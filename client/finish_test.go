@@ -140,7 +140,7 @@ func aCallWithNoRequestIsRefusedInItsFirstRun(t *trip) {
 	for _, e := range []client.Effect{room, charge} {
 		_, err := a.Perform(t.ctx, e)
 		wantErr(t, err, client.ErrInvalid)
-		_, err = t.client.Perform(t.ctx, t.step("alone"), e)
+		_, err = t.client.Perform(t.ctx, client.Step{Task: t.task, Name: "alone", Input: []byte("the job")}, e)
 		wantErr(t, err, client.ErrInvalid)
 	}
 	room.Call = nil

@@ -44,8 +44,11 @@ func onlyAProviderThatRepeatsCostsAMark(t *trip) {
 		first, err := t.client.Perform(t.ctx, s, h.stay(3, 6))
 		must(t, err)
 		equal(t, "writes", t.writes(s.Task), c.writes)
-		unknown := newHotel("unknown") // A finished step has its result, whatever is wrong with its claim.
-		again, err := t.client.Perform(t.ctx, s, unknown.stay(3, 6))
+		unknown := newHotel("unknown").stay(3, 6)
+		_, err = t.client.Perform(t.ctx, s, unknown)
+		wantErr(t, err, client.ErrNotFound)
+		s.Input = []byte("the job") // With that, a finished step has its result whatever is wrong with its claim.
+		again, err := t.client.Perform(t.ctx, s, unknown)
 		must(t, err)
 		equal(t, "the redelivery's result", string(again), string(first))
 		equal(t, "calls", h.called(), 1)

@@ -108,7 +108,7 @@ func TestAForgottenCallThatIsPendingIsNotMadeAgain(t *testing.T) {
 	s.wantPaid("new", 300)
 	s.wantPaid("old", 340)
 	s.wantPaid("over", 0)
-	s.releaseHold()
+	s.start("release-hold", "--accept-data-loss", "--accept-unplaced").want(0)
 	s.reconcile(fmt.Sprintf(lines, "paid", "failed"), "--apply", "--until", time.Now().Format(time.RFC3339Nano)).want(0, "Put right: 2.")
 	s.sell("new", "book", client.Effect{Amount: 300, Purpose: client.Book, IfDiffers: client.Keep}, "")
 	s.wantPaid("old", 300)

@@ -26,7 +26,7 @@ for (const { way, it, open } of suites) {
   it("a model that asks again for what its step cancelled books it", async ({ hotel, run, bookAndFail }) => {
     await bookAndFail();
     await assert.rejects(run([(heard) => [["cancel_effect", { token: /Token (\w+)/.exec(heard)?.[1] }]], fail]), /the model is down/);
-    assert.deepEqual([(await run([[harbour], (heard) => heard])).result, hotel.calls], ["book: room-2", 2]);
+    assert.deepEqual([(await run([[harbour], "booked"])).result, hotel.calls], ["booked", 2]);
   });
 
   it("a model that heeds its briefing finishes the step, unless an effect was left out of that", async ({ run, bookAndFail }) => {
