@@ -47,7 +47,7 @@ func (m *model) judgeIdleClose(t *modelTask) {
 func (t *modelTask) keptBy() string {
 	standing := map[string]bool{}
 	for _, e := range t.lastEffects.GetEffects() {
-		if c := e.Claim; c.Intent.GetKind() == "flight" && c.Intent.Span != nil && c.State == v1.ClaimState_CLAIM_STATE_COMMITTED {
+		if c := e.Claim; c.Intent.GetKind() != "lodging" && c.Intent.GetSpan() != nil && c.State == v1.ClaimState_CLAIM_STATE_COMMITTED {
 			standing[c.Token] = true
 		} else {
 			delete(standing, c.Token)

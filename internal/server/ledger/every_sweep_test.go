@@ -17,6 +17,7 @@ import (
 var (
 	everyCalls    = flag.Int("every.calls", 2, "how many calls the programs of the exhaustive check have")
 	everyFailures = flag.Int("every.failures", 1, "how many of a step's attempts may fail")
+	everyMenu     = flag.Bool("every.menu", false, "every test runs all menus, and not only that of sales")
 	everyOther    = flag.Int("every.other", 1, "how many calls a retry may have that runs another program")
 	everyParts    = flag.Int("every.parts", 1, "into how many parts the programs are dealt")
 	everyPart     = flag.Int("every.part", 0, "the part to run")
