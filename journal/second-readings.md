@@ -191,3 +191,12 @@ The 133 Python cases then ran once at 96ecd543, with every `Invalid` logged, to 
 | `test/trips` | The same plans and laws. Refunds have keys. Its check says "exists" of a live sale, so only webhooks now confirm its pending effects. It was read, and not run. |
 | `polyglot/` | Only the upgrade steps. They were read, and not run. |
 | Left out | Two cases of the MCP proxy with effects that are not sales. Mastra's is copied, and not run. |
+
+## Two judges of the simulator
+
+[RW6](bugs/RW6-the-simulators-judge-counts-a-refund-against-itself.md) changed two judges after seeds had failed. A model that did not write the changes read them.
+
+| Change | Verdict |
+| --- | --- |
+| A refund that comes to the price, less the refunds before it, need not be listed | The old judge was wrong: it took the refund off twice. The new case accepts one exact amount, at which what is paid equals what stands. |
+| A span of any kind but lodging keeps its task | As strict. It excuses a task that stays, and now fails one that is erased. |

@@ -21,7 +21,7 @@ from .._blocking import Attempt, Ledger
 from .._engine import Pulse, while_waiting
 from .._input import whole
 from .._model import Intent
-from .._one_call import OneCall, _plan_of, comparing, one_call_of
+from .._one_call import OneCall, comparing, one_call_of, one_call_plan_of
 from .._protect import arguments_of, from_arguments, plan_of
 from ..errors import (
     Conflict,
@@ -85,7 +85,7 @@ def as_step(
         signature, is_async = inspect.signature(function), inspect.iscoroutinefunction(function)
         if is_async != isinstance(ledger, AsyncLedger):
             raise TypeError(f"{function.__name__} needs {'an AsyncLedger' if is_async else 'a Ledger'}")
-        if step_input is None and plan_of(function) is not None and _plan_of(function) is None:
+        if step_input is None and plan_of(function) is not None and one_call_plan_of(function) is None:
             raise TypeError(
                 f"{function.__name__} wraps a protected tool, so a finished step cannot compare its call. "
                 "Put as_step directly above protect, or give it a step_input that says what the job is"
