@@ -31,8 +31,6 @@ type Attempt struct {
 	outcomes  outcomes
 	questions questions
 	early     atomic.Pointer[earlyGrant]
-	// uncommitted is set once a pipelined Commit has failed.
-	uncommitted atomic.Pointer[error]
 
 	over      atomic.Bool  // ended is set.
 	halted    atomic.Bool  // It is frozen or crashed.
@@ -97,11 +95,6 @@ func (a *Attempt) told(err error) {
 func (a *Attempt) do(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 	if a.standIn != nil {
 		return a.standIn.answer(ctx, op)
-	}
-	if a.step.Pipelined && !passesCommits(op) {
-		if err := a.awaitCommits(ctx); err != nil {
-			return nil, err
-		}
 	}
 	res, err := a.client.do(ctx, op, a)
 	if e := refusalOf(err); e != nil && e.Reason == v1.Reason_REASON_FENCED {

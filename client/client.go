@@ -60,8 +60,6 @@ type core struct {
 	wallClock func() time.Time
 	hooks     Hooks
 
-	commits commitsOut
-
 	kinds sync.Map // By name, the ready.Kind of each provider that this client has set or served, and that needs the token.
 
 	open  context.Context // Ends at Close.

@@ -99,11 +99,8 @@ func (a *Attempt) startLease(sent time.Duration, late bool) error {
 
 // checkLease comes just before a provider call. It is no guarantee, since the process may
 // pause right after, but it stops a zombie that paused before. If the lease may have run
-// out, it waits for the renewer to find out. It also waits for the attempt's pipelined Commits.
+// out, it waits for the renewer to find out.
 func (a *Attempt) checkLease(ctx context.Context) error {
-	if err := a.awaitCommits(ctx); err != nil {
-		return err
-	}
 	for safe := a.step.Lease - a.step.Lease/8; ; {
 		if err := a.client.obstacle(ctx, a); err != nil {
 			return err

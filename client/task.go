@@ -112,9 +112,6 @@ func (c *Client) Effects(ctx context.Context, task string, after uint64) ([]*v1.
 
 // History returns a page of a task's events.
 func (c *Client) History(ctx context.Context, req *v1.GetHistoryRequest) (page *v1.GetHistoryResponse, err error) {
-	if err := c.commits.await(ctx, req.Task, nil); err != nil {
-		return nil, err
-	}
 	err = c.review(ctx, req.Task, func(ctx context.Context, review ledgerv1connect.ReviewClient) (err error) {
 		page, err = review.GetHistory(ctx, req)
 		return err

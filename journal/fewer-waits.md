@@ -4,7 +4,7 @@ An effect in the fleet waits for about 3.5 writes. A study of the write's path h
 
 | Wait | The study found | Now |
 | --- | --- | --- |
-| A Commit that is not the step's last | Safe, if the Finish and the attempt's reads await it | Built, as the step's option `pipelined` |
+| A Commit that is not the step's last | Safe, if the Finish and the attempt's reads await it | Built in all three SDKs as a step's option, and [taken out again](#why-it-is-not-in-this-release) |
 | A lookup's `read` Mark | Safe: it lands no later | Built, for every call |
 | The last Commit, or the Finish | Unsafe: "done" could be lost | |
 | An idempotent provider's Mark | Unsafe: a call that was sent could be voided. Joined to the Claim it is safe, but the tool then starts before a refusal is known. | Not built |
@@ -18,7 +18,7 @@ A fenced attempt hears so there too, and the claim gets its `commit_seq`. A call
 
 I also weighed a default for protected tools alone, which return only a receipt. Their callers catch the same errors, and frameworks save the receipt at once. So the step must say that it can wait for such news.
 
-## The rules
+## Its rules
 
 - Only a first attempt pipelines. A retry is answered from its step's [book of calls](call-book.md), and is rare.
 - Only a plain call does: it has read its token, is not pending, has named no other amount, and needs, follows and finishes nothing.
@@ -29,13 +29,13 @@ The next claim has to go beside the Commit. Otherwise a step that makes two call
 
 ## What was checked
 
-`TestExhaustivePipelinedProgramEndsAsOneThatWaits` has each such claim judged before the Commit, with every way of failing, and with the Commit lost.
-Programs of three calls made 954,000 runs. Four were wrong, in attempts that had made no call and so had pipelined nothing. The test now leaves such runs to the other checks.
+All of this went out with it. `TestExhaustivePipelinedProgramEndsAsOneThatWaits` had each such claim judged before the Commit, with every way of failing, and with the Commit lost.
+Programs of three calls made 954,000 runs. Four were wrong, in attempts that had made no call and so had pipelined nothing. The test then left such runs to the other checks.
 
 **It caught one design of mine.** For safety I had the SDKs resend a claim that was refused while a Commit was out. At level 7 the ledger remembers a refused `seq`, so the copy turned a refusal that may pass into a final CONFLICT.
-The scenarios had passed, since on one connection the Commit comes first. The SDKs now leave that to their usual loop, which raises the `seq`.
+The scenarios had passed, since on one connection the Commit comes first. So the SDKs left that to their usual loop, which raises the `seq`.
 
-Half the steps of wayfarer's generated workloads are pipelined, and `pipelined.txt` holds all three SDKs to the same order. The simulator's agents do not pipeline.
+Half the steps of wayfarer's generated workloads were pipelined, with six clean audits, and ten scenarios held all three SDKs to the same order.
 
 ## What it gains
 
@@ -51,7 +51,13 @@ The wait is all the time that an agent is blocked, so a wait for a Commit counts
 | p99 of the whole run | 98, 96, 85 | **159, 157, 167** |
 
 So it takes 7 to 18% off the median, and nothing off the p99 after the loss. The whole run also has the frozen node's return and the drain. Its p99 was worse each time, and **I did not find out why**.
-The fleet's own figures are therefore taken without the option.
+
+## Why it is not in this release
+
+The whole of it is the commit "Let a step's plain calls return while their commits are on the way", which the next one reverts. Two things are missing:
+
+1. The cause of that p99. The 30 s after the loss had a p99.9 of at most 121 ms, so the slow effects come later. Start with a report's series, around the node's return.
+2. The simulator's agents do not pipeline. `agent.call` could send its Commit from an actor of its own, and wait for that before its next call.
 
 ## The lookup's Mark
 
@@ -66,7 +72,7 @@ No answer is wrong either way.
 | A step that thinks, and makes one call | Writes that it waits for |
 | --- | --- |
 | By default | Begin, Claim, Commit and Finish |
-| Pipelined, if it thinks again after the call | Begin, Claim and Finish |
+| Pipelined, if it thinks again after the call, as built | Begin, Claim and Finish |
 | With `finish` on the call | Begin, Claim and Commit |
 | The floor: one before the call, and one before "done" | Two, as a step of one call has |
 

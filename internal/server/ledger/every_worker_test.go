@@ -53,7 +53,6 @@ type worker struct {
 	outcomes []*v1.CallOutcome
 	heeds    bool // Told as STALE of another's change, it asks again with that view.
 	seen     string
-	pipeline *pipeline     // It may be nil.
 	between  func(*worker) // It runs before each call and the Finish, and may be nil.
 	halfway  func(*worker) // The same, once a replacement has cancelled the old effect.
 

@@ -5,10 +5,9 @@ import { isCode, LedgerError, messageOf } from "./errors.js";
 import { type ImportRequest, Review } from "./gen/intentledger/v1/review_pb.js";
 import { ErrorSchema, type Result, ResultSchema } from "./gen/intentledger/v1/stream_pb.js";
 import { joinNetworkThread } from "./network.js";
-import { CommitsOut } from "./pipeline.js";
 import type { Probe } from "./probe.js";
 import { errorOf } from "./refusal.js";
-import { abortable, onAbort, type Signal, Stop } from "./signals.js";
+import { onAbort, type Signal, Stop } from "./signals.js";
 import { Table } from "./table.js";
 import { batching, type LeaseOrder, type Notice, type Question, type Reply, type Request, type Settings } from "./thread/messages.js";
 import { encodeOp, type OpInit } from "./thread/op.js";
@@ -31,12 +30,11 @@ export interface SendOptions {
 }
 
 /** As much of a Bridge as an attempt uses. */
-export type Channel = Pick<Bridge, "send" | "codec" | "closed" | "probe" | "newLease" | "dropLease" | "confirmLease" | "catchUp"> & Partial<Pick<Bridge, "flush" | "commits">>;
+export type Channel = Pick<Bridge, "send" | "codec" | "closed" | "probe" | "newLease" | "dropLease" | "confirmLease" | "catchUp"> & Partial<Pick<Bridge, "flush">>;
 
 /** The caller's side of the network thread. It keeps the process alive only while someone waits. */
 export class Bridge {
   probe: Probe | undefined;
-  readonly commits = new CommitsOut();
   /** Aborts once the thread has loaded its code, or has failed to. */
   readonly started = new Stop();
   /** While a test has the client frozen: the sending and hearing that is put off. */
@@ -78,8 +76,6 @@ export class Bridge {
    */
   async send<M extends Method>(method: M, value: RequestOf<M>, options: SendOptions = {}): Promise<ResponseOf<M> | LedgerError> {
     const op = encodeOp({ case: method, value } as OpInit);
-    const ahead = this.commits.aheadOf(method, op.task);
-    if (ahead) await abortable(ahead, options.signal);
     const { result } = answered(await this.#request({ kind: "send", id: ++this.#lastId, op, lease: options.lease, elsewhere: options.elsewhere }, options), options);
     const response = result && results.decode(result).response;
     if (response?.case !== "error") return response?.value as never;

@@ -41,11 +41,11 @@ export interface Answer {
   amendedTo: Claim | undefined;
   /** What to tell a model, if it differs. */
   advice: string;
-  /** `claim` as it came, with the request that was sent. */
-  shown: WireClaim;
+  /** What the answer to a Commit leaves out. */
+  payloads: Pick<WireClaim, "request" | "amended">;
 }
 
-export type Granted = Pick<Answer, "needsToken" | "unread" | "searched" | "claim" | "needs" | "shown">;
+export type Granted = Pick<Answer, "needsToken" | "unread" | "searched" | "claim" | "needs" | "payloads">;
 
 /**
  * Gets an attempt's grants, and clears what stands in their way.
@@ -169,10 +169,9 @@ export class Claimer {
 
   #answerOf({ granted, differs, declined, needsToken, unread, searched, claim, needs, amendedTo, advice }: ClaimResponse, slot: Slot): Answer {
     const { codec } = this.life.bridge;
-    if (!claim) throw new Error("intentledger: an answer lacks its claim");
-    if (granted && slot.request) claim.request = slot.request;
+    const payloads = { request: slot.request ?? new Uint8Array(), amended: claim?.amended ?? [] };
     const read = (wire?: WireClaim) => claimOf(codec, wire);
-    return { slot, granted, differs, declined, needsToken, unread, searched, advice, shown: claim, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo) };
+    return { slot, granted, differs, declined, needsToken, unread, searched, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo) };
   }
 
   /**

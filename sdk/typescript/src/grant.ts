@@ -80,11 +80,11 @@ export class GrantState {
     this.#kind = life.observed ? undefined : (assumed ?? kind);
   }
 
-  grantFor({ claim, needs, shown }: Granted): Grant {
+  grantFor({ claim, needs, payloads }: Granted): Grant {
     const { token, fence, refunded } = claim;
     const { codec } = this.life.bridge;
     const reads: Reads = {
-      request: () => codec.decode(shown.request),
+      request: () => codec.decode(payloads.request),
       fence: () => ((this.#fenceRead = true), this.vouch(), fence),
       token: () => {
         // `call(args, { token })` reads it before the tool's first line, so the check would make a call that the tool refused.
@@ -152,10 +152,6 @@ export class GrantState {
   /** For a call that returned, and so has probably sent its request, with a token or without. */
   assumeSent(): void {
     if (this.#state !== "sealed") this.#state = "read";
-  }
-
-  get wasRead(): boolean {
-    return this.#state === "read";
   }
 
   /** Whether it is certain that the call has carried no token, so that no check could find its effect. */

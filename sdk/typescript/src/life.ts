@@ -4,7 +4,6 @@ import type { Claim } from "./claim.js";
 import { isCode, LedgerError, must } from "./errors.js";
 import type { BeginResponse, Guard } from "./gen/intentledger/v1/ledger_pb.js";
 import { type FirstCall, withdrawBegin } from "./onecall.js";
-import { passesCommits, Pipeline } from "./pipeline.js";
 import type { Slot } from "./plan.js";
 import { attend } from "./rest.js";
 import { abortable, follow, followLate, GRACE_MS, ignore, lingering, Moment, now, onAbort, type Signal, Stop, within } from "./signals.js";
@@ -67,8 +66,6 @@ export class Life {
   standsAlone = false;
   /** Set before the Begin of a step of one call. */
   firstCall: FirstCall | undefined;
-  /** Set once it has begun, if its calls need not wait for their Commits. */
-  pipeline: Pipeline | undefined;
   /** By the old effect's token, the replacements and swaps that have not been seen through. */
   readonly halfway = new Map<string, Halfway>();
 
@@ -124,7 +121,7 @@ export class Life {
 
   /** Whether finishing now would cut off none of the attempt's other calls. */
   get alone(): boolean {
-    return this.#flights.size === 1 && !this.#releasing && !this.pipeline?.failure;
+    return this.#flights.size === 1 && !this.#releasing;
   }
 
   wait(signal: Signal, patienceMs = this.step.patienceMs): Wait {
@@ -159,9 +156,6 @@ export class Life {
         if (answer.done && uncompared) throw uncompared;
         this.ref.epoch = answer.attempt?.epoch ?? 0n;
         this.seen = answer.view;
-        // A retry follows its step's book of calls, and a step that stands alone has no finish to report a failure.
-        const pipelines = this.step.pipelined && this.ref.epoch === 1n && !this.standsAlone && !this.bridge.probe;
-        if (pipelines && this.bridge.commits) this.pipeline = new Pipeline(task, this.bridge.commits);
         if (this.firstCall) this.firstCall.granted = answer.claim;
         if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref);
         return answer;
@@ -206,7 +200,6 @@ export class Life {
 
   /** Sends an operation of this attempt, as Bridge.send does. */
   async send<M extends Method>(method: M, request: RequestOf<M>, signal: Signal): Promise<ResponseOf<M> | LedgerError> {
-    if (this.pipeline && !passesCommits(method, request)) await this.pipeline.drain(signal);
     const answer = await this.bridge.send(method, { attempt: this.ref, ...request } as never, { signal });
     // A withdrawal in the background may be fenced by the attempt's own finish.
     const byOwnFinish = (this.#finishing > 0 || this.result !== undefined) && method !== "finish" && method !== "commit";

@@ -39,13 +39,6 @@ export interface Step {
    * that refusal, so a late copy reopens nothing. The attempt inherits the effects that still stand, and no decisions.
    */
   reopen?: Pick<LedgerError, "undone">;
-  /**
-   * A plain call returns as soon as its provider has answered, while its Commit is on the way. That saves it a wait. It is off by
-   * default, because the caller then has a receipt which may yet be refused: the claim is still `claimed` and has no `commitSeq`, and a
-   * fence or a provider's late "no" is thrown by the next call or the finish instead. Turn it on if nobody outside the step hears of its
-   * calls before it has finished. See journal/fewer-waits.md.
-   */
-  pipelined?: boolean;
   /** That of a `paused` error, once a person has said yes. Calls are `stale` if what they need has changed since the question. */
   approval?: string;
   /** Ends the attempt. */
@@ -70,7 +63,6 @@ export function settingsOfStep(codec: Codec, step: Step) {
     requires: list("requires", step.requires ?? []).map(checkedNeed),
     allowUndone: step.allowUndone === undefined ? undefined : flag("allowUndone", step.allowUndone),
     leaveUnfounded: step.leaveUnfounded === true,
-    pipelined: flag("pipelined", step.pipelined ?? false),
     reopen: finishToReopen(step),
     approval: step.approval === undefined ? undefined : approvalOf(step.approval),
     signal: step.signal,

@@ -61,7 +61,6 @@ func (g *generator) shapes() []keys {
 	wide["budget"], wide["contend"] = oneOf(g, 0.7, 0.9, 2), g.chance(0.2)
 	shared := g.shape("shared", 8, 1, 2, 256)
 	shared["shared_tasks"] = g.Between(1, 3)
-	ordinary["pipelined"], wide["pipelined"], shared["pipelined"] = 0.5, 0.5, 0.5
 	return []keys{ordinary, wide, shared, g.shape("large", 2, g.Between(1, 3), 2, oneOf(g, 20_000, 100_000, maxPayload))}
 }
 

@@ -135,7 +135,6 @@ func (w *Workload) readShape(o *object) {
 		Refund:        o.chance("refund", 0),
 		Change:        o.chance("change", 0),
 		OneCall:       o.chance("one_call", 0),
-		Pipelined:     o.chance("pipelined", 0),
 		Loop:          o.chance("loop", 0),
 		Rollback:      o.chance("rollback", 0),
 		SharedTasks:   o.count("shared_tasks", 0, 0, maxParts),

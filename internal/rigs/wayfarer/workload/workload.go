@@ -63,7 +63,7 @@ type Shape struct {
 	Nights, Budget, Contend                  float64
 	Loop, Rollback                           float64
 	Hold, Refund                             float64
-	Pay, Change, OneCall, Pipelined          float64
+	Pay, Change, OneCall                     float64
 	SharedTasks                              int
 	DecisionBytes, RequestBytes, ResultBytes Counts
 	Reads, OldReads                          float64

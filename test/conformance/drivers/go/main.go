@@ -30,7 +30,6 @@ type command struct {
 	Amount, Charged                                           *int64
 	LeaveUnfounded                                            bool `json:"leave_unfounded"`
 	AllowUndone                                               bool `json:"allow_undone"`
-	Pipelined                                                 bool
 	Purpose, Currency, Of, Input, Approval, Otherwise         string
 	Accounts                                                  []string
 	Failed, Exclusive, Rollback                               bool
@@ -176,7 +175,7 @@ func (d *driver) do(ctx context.Context, c command) (object, error) {
 	found, _ := d.attempts.Load(c.Attempt)
 	a, _ := found.(*client.Attempt)
 	step := client.Step{Task: c.Task, Name: c.Step, Lease: ms(c.LeaseMs), Takeover: c.Takeover, Rank: c.Rank, Patience: ms(c.PatienceMs)}
-	step.LeaveUnfounded, step.AllowUndone, step.Pipelined = c.LeaveUnfounded, c.AllowUndone, c.Pipelined
+	step.LeaveUnfounded, step.AllowUndone = c.LeaveUnfounded, c.AllowUndone
 	if c.Requires != "" {
 		step.Requires = []*client.Intent{{Kind: c.Requires, Subject: c.RequiresSubject, Span: span(c.RequiresIn, c.RequiresOut)}}
 	}

@@ -315,7 +315,7 @@ async def do(c):
     global ledger
     a = attempts.get(c.get("attempt"))
     step = options(c, "lease_ms", "takeover", "rank", "patience_ms", "deadline_ms", "leave_unfounded", "allow_undone")
-    step |= options(c, "input", "pipelined")
+    step |= options(c, "input")
     if "requires" in c:
         step["requires"] = [intent_of(c, "requires", "requires_subject", "requires_in", "requires_out")]
     step |= options(c, "approval")

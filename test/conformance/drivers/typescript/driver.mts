@@ -12,7 +12,7 @@ type TripText = "needs" | "needs_kind" | "replaces" | "amends" | "guard" | "ask"
 type OptionalNumber = "pending_check_ms" | "charged" | "amount" | "rank" | "lease_ms" | "patience_ms" | "deadline_ms" | "late_call_bound_ms" | "chore_timeout_ms" | "version" | "key_life_ms" | "margin_ms" | "within_ms";
 type Command = Record<Text, string> &
   Record<"id" | "n" | "target" | "ms" | "limit" | "calls", number> &
-  Partial<Record<OptionalText | TripText | MoneyText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen" | "pending" | "priced" | "leave_unfounded" | "allow_undone" | "pipelined" | "releases_rest" | "failed" | "nothing_to_undo" | "in_loop" | "rollback", boolean>> & {
+  Partial<Record<OptionalText | TripText | MoneyText, string> & Record<OptionalNumber, number> & Record<"takeover" | "revise" | "declined" | "wait" | "reopen" | "pending" | "priced" | "leave_unfounded" | "allow_undone" | "releases_rest" | "failed" | "nothing_to_undo" | "in_loop" | "rollback", boolean>> & {
     if_differs?: Policy;
     on_loss?: "cancel";
     purpose?: Purpose;
@@ -52,7 +52,7 @@ function stepOf(c: Command): Step {
   const { task, step, takeover, rank, input, approval } = c;
   const requires = c.requires ? [{ kind: c.requires, subject: c.requires_subject, span: spanOf(c.requires_in, c.requires_out) }] : [];
   const reopen = c.reopen ? undone : undefined;
-  return { task, step, takeover, rank, input, approval, requires, reopen, leaveUnfounded: c.leave_unfounded, allowUndone: c.allow_undone, pipelined: c.pipelined, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
+  return { task, step, takeover, rank, input, approval, requires, reopen, leaveUnfounded: c.leave_unfounded, allowUndone: c.allow_undone, leaseMs: c.lease_ms, patienceMs: c.patience_ms, deadlineMs: c.deadline_ms };
 }
 
 function spanOf(checkIn?: string, checkOut?: string) {

@@ -19,7 +19,6 @@ from .._settings import Settings
 from .._values import decode
 from .link import Link
 from .nodes import Nodes
-from .pipeline import CommitsOut
 from .turnstile import turnstile
 
 R = TypeVar("R", bound=Message[Any])
@@ -121,8 +120,6 @@ class Cluster:
     def __init__(self, settings: Settings) -> None:
         self.timeout = settings.timeout
         self.nodes = Nodes(settings)
-        self.commits: CommitsOut | None = CommitsOut()
-        """None in what stands in for a cluster, whose steps wait for every Commit."""
         self._answers, self._answers_at_outage = 0, -1
 
     def is_outage(self, waited: float) -> bool:
@@ -138,8 +135,6 @@ class Cluster:
     async def do(self, request: Message[Any], response: type[R], *, elsewhere: bool = False) -> R:
         """Every operation is safe to repeat. With `elsewhere`, it first goes to another node than the usual one."""
         task, size, start = _task_of(request), _size_of(request), time.monotonic()
-        if self.commits:
-            await self.commits.let_pass(request, task)
         wait_ms = getattr(request, "wait_ms", 0)
         deadline = start + self.timeout + wait_ms / 1000
         last: errors.LedgerError | None = None

@@ -61,8 +61,6 @@ def _reprice(claim: pb.Claim, amount: int) -> None:
 class _StandIn:
     """As much of a Cluster as an attempt uses."""
 
-    commits = None
-
     def __init__(self, observer: Observer, step: Step) -> None:
         self._observer, self._task, self._step = observer, step.task, step.name
         self._asked: dict[str, pb.ClaimRequest] = {}

@@ -110,8 +110,6 @@ class Halt:
 class _GatedCluster:
     """As much of a Cluster and its Nodes as attempts use. Nothing passes, either way, while the run is halted."""
 
-    commits = None
-
     def __init__(self, cluster: Cluster, halt: Halt) -> None:
         self._cluster, self._halt = cluster, halt
         self.nodes, self.timeout = cluster.nodes, cluster.timeout
