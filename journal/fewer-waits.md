@@ -54,7 +54,7 @@ So it takes 7 to 18% off the median, and nothing off the p99 after the loss. The
 
 ## Why it is not in this release
 
-The whole of it is the commit "Let a step's plain calls return while their commits are on the way", which the next one reverts. Two things are missing:
+The whole of it is commit 21646466, which the next one reverts. Two things are missing:
 
 1. The cause of that p99. The 30 s after the loss had a p99.9 of at most 121 ms, so the slow effects come later. Start with a report's series, around the node's return.
 2. The simulator's agents do not pipeline. `agent.call` could send its Commit from an actor of its own, and wait for that before its next call.
