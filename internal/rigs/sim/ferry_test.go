@@ -29,3 +29,16 @@ func TestAnOutageLeavesFewClaimsInDoubtAndItsBacklogEnds(t *testing.T) {
 		s.demand(15*time.Second, s.unfinishedWork)
 	})
 }
+
+func TestALeaderHandsAnOutageOver(t *testing.T) {
+	t.Parallel()
+	take(t, 0, set(3, 3, 1), func(s scene) {
+		f := s.runFerry(400, 8*time.Second)
+		s.sleep(2 * time.Second)
+		leader, _, _ := s.trio()
+		before := f.failedCalls
+		leader.terminate()
+		s.sleep(3 * time.Second)
+		s.expect(f.failedCalls < before+10, "%d more calls went to a provider that was down", f.failedCalls-before)
+	})
+}

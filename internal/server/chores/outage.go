@@ -7,6 +7,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/waitlist"
+	"intentledger/internal/server/wire"
 )
 
 // Each call to a provider that is down adds a claim in doubt, and an attempt that waits for it. So in an outage a
@@ -80,10 +81,7 @@ func (t *Tracker) callEnded(now time.Duration, l *link, c *ledger.ClaimView, too
 	case c.CallFailed:
 		l.failed = min(l.failed+1, failedAhead)
 		if l.outage == nil && l.failed == failedAhead && l.checks.Len()+1 >= outageDoubts {
-			usual := time.Duration(l.calls.usual.mean() * float64(time.Second))
-			l.outage = &outage{began: now, grantedAt: now, committedAt: now, usual: usual}
-			l.outage.refused.Join(now, 0, 0)
-			t.outages++
+			t.beginOutage(now, l, time.Duration(l.calls.usual.mean()*float64(time.Second)))
 		}
 		return
 	default:
@@ -96,6 +94,13 @@ func (t *Tracker) callEnded(now time.Duration, l *link, c *ledger.ClaimView, too
 	default:
 		l.outage.earn(1) // A decline is an answer, but shows no spare capacity.
 	}
+}
+
+func (t *Tracker) beginOutage(now time.Duration, l *link, usual time.Duration) *outage {
+	l.outage = &outage{began: now, grantedAt: now, committedAt: now, usual: usual}
+	l.outage.refused.Join(now, 0, 0)
+	t.outages++
+	return l.outage
 }
 
 func (t *Tracker) endOutageIfOver(now time.Duration, l *link) {
@@ -144,4 +149,24 @@ func (t *Tracker) Outages(now time.Duration) iter.Seq2[Provider, time.Duration] 
 			}
 		}
 	}
+}
+
+// HandOverOutages describes them for a successor, which would otherwise grant every claim that has waited for it.
+func (t *Tracker) HandOverOutages(now time.Duration) (all []*wire.Outage) {
+	for p, lasted := range t.Outages(now) {
+		o := t.links[p].outage
+		all = append(all, &wire.Outage{
+			Namespace: p.Namespace, Provider: p.Name, Credit: uint32(o.credit),
+			LastedMs: uint64(lasted.Milliseconds()), WaitMs: uint64(o.refused.Wait(now).Milliseconds()), UsualMs: uint64(o.usual.Milliseconds()),
+		})
+	}
+	return all
+}
+
+// InheritOutage carries on what HandOverOutages has described.
+func (t *Tracker) InheritOutage(now time.Duration, from *wire.Outage) {
+	const ms = time.Millisecond
+	o := t.beginOutage(now, t.link(now, Provider{from.Namespace, from.Provider}), time.Duration(from.UsualMs)*ms)
+	o.began, o.credit = now-time.Duration(from.LastedMs)*ms, float64(from.Credit)
+	o.refused.Join(now, time.Duration(from.WaitMs)*ms, longestPause)
 }

@@ -127,7 +127,7 @@ func (l *leadership) awaitsWorkers() bool {
 
 func (l *leadership) handOff(by time.Duration) *wire.Handoff {
 	l.yieldsUntil = by
-	handoff := &wire.Handoff{Incomplete: l.awaitsWorkers()}
+	handoff := &wire.Handoff{Incomplete: l.awaitsWorkers(), Outages: l.tracker.HandOverOutages(l.host.Now())}
 	for _, p := range l.providers {
 		out := l.queues[p].Yield(by)
 		if len(out.Ids) > 0 {
@@ -140,6 +140,9 @@ func (l *leadership) handOff(by time.Duration) *wire.Handoff {
 
 func (l *leadership) inherit(handoff *wire.Handoff) {
 	l.toldOfChores = handoff != nil && !handoff.Incomplete
+	for _, outage := range handoff.GetOutages() {
+		l.tracker.InheritOutage(l.host.Now(), outage)
+	}
 	for _, out := range handoff.GetProviders() {
 		l.queue(out.Namespace, out.Provider).Inherit(out)
 	}

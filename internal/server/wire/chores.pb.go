@@ -530,6 +530,7 @@ type Handoff struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Providers     []*ChoresOut           `protobuf:"bytes,1,rep,name=providers,proto3" json:"providers,omitempty"`
 	Incomplete    bool                   `protobuf:"varint,2,opt,name=incomplete,proto3" json:"incomplete,omitempty"` // The leader was told nothing itself, and may not have heard from all workers yet.
+	Outages       []*Outage              `protobuf:"bytes,3,rep,name=outages,proto3" json:"outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +579,98 @@ func (x *Handoff) GetIncomplete() bool {
 	return false
 }
 
+func (x *Handoff) GetOutages() []*Outage {
+	if x != nil {
+		return x.Outages
+	}
+	return nil
+}
+
+// A provider whose new claims wait.
+type Outage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Provider      string                 `protobuf:"bytes,2,opt,name=provider,proto3" json:"provider,omitempty"`
+	LastedMs      uint64                 `protobuf:"varint,3,opt,name=lasted_ms,json=lastedMs,proto3" json:"lasted_ms,omitempty"`
+	WaitMs        uint64                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`    // Until the last caller who was refused is due.
+	UsualMs       uint64                 `protobuf:"varint,5,opt,name=usual_ms,json=usualMs,proto3" json:"usual_ms,omitempty"` // Of a call.
+	Credit        uint32                 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outage) Reset() {
+	*x = Outage{}
+	mi := &file_wire_chores_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outage) ProtoMessage() {}
+
+func (x *Outage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_chores_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outage.ProtoReflect.Descriptor instead.
+func (*Outage) Descriptor() ([]byte, []int) {
+	return file_wire_chores_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Outage) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Outage) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *Outage) GetLastedMs() uint64 {
+	if x != nil {
+		return x.LastedMs
+	}
+	return 0
+}
+
+func (x *Outage) GetWaitMs() uint64 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *Outage) GetUsualMs() uint64 {
+	if x != nil {
+		return x.UsualMs
+	}
+	return 0
+}
+
+func (x *Outage) GetCredit() uint32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
+}
+
 // One provider's chores that are with workers.
 type ChoresOut struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -591,7 +684,7 @@ type ChoresOut struct {
 
 func (x *ChoresOut) Reset() {
 	*x = ChoresOut{}
-	mi := &file_wire_chores_proto_msgTypes[7]
+	mi := &file_wire_chores_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +696,7 @@ func (x *ChoresOut) String() string {
 func (*ChoresOut) ProtoMessage() {}
 
 func (x *ChoresOut) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_chores_proto_msgTypes[7]
+	mi := &file_wire_chores_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +709,7 @@ func (x *ChoresOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChoresOut.ProtoReflect.Descriptor instead.
 func (*ChoresOut) Descriptor() ([]byte, []int) {
-	return file_wire_chores_proto_rawDescGZIP(), []int{7}
+	return file_wire_chores_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChoresOut) GetNamespace() string {
@@ -701,12 +794,20 @@ const file_wire_chores_proto_rawDesc = "" +
 	"intervalMs\x12\x1d\n" +
 	"\n" +
 	"horizon_ms\x18\x05 \x01(\rR\thorizonMs\x12\x1a\n" +
-	"\bdeferred\x18\x06 \x03(\tR\bdeferred\"e\n" +
+	"\bdeferred\x18\x06 \x03(\tR\bdeferred\"\x9a\x01\n" +
 	"\aHandoff\x12:\n" +
 	"\tproviders\x18\x01 \x03(\v2\x1c.intentledger.wire.ChoresOutR\tproviders\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x02 \x01(\bR\n" +
-	"incomplete\"v\n" +
+	"incomplete\x123\n" +
+	"\aoutages\x18\x03 \x03(\v2\x19.intentledger.wire.OutageR\aoutages\"\xab\x01\n" +
+	"\x06Outage\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
+	"\bprovider\x18\x02 \x01(\tR\bprovider\x12\x1b\n" +
+	"\tlasted_ms\x18\x03 \x01(\x04R\blastedMs\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\x12\x19\n" +
+	"\busual_ms\x18\x05 \x01(\x04R\ausualMs\x12\x16\n" +
+	"\x06credit\x18\x06 \x01(\rR\x06credit\"v\n" +
 	"\tChoresOut\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
 	"\bprovider\x18\x02 \x01(\tR\bprovider\x12\x10\n" +
@@ -726,7 +827,7 @@ func file_wire_chores_proto_rawDescGZIP() []byte {
 	return file_wire_chores_proto_rawDescData
 }
 
-var file_wire_chores_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_wire_chores_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_wire_chores_proto_goTypes = []any{
 	(*Announcement)(nil),    // 0: intentledger.wire.Announcement
 	(*Offer)(nil),           // 1: intentledger.wire.Offer
@@ -735,24 +836,26 @@ var file_wire_chores_proto_goTypes = []any{
 	(*Latencies)(nil),       // 4: intentledger.wire.Latencies
 	(*AnnouncementAck)(nil), // 5: intentledger.wire.AnnouncementAck
 	(*Handoff)(nil),         // 6: intentledger.wire.Handoff
-	(*ChoresOut)(nil),       // 7: intentledger.wire.ChoresOut
-	(*v1.Claim)(nil),        // 8: intentledger.v1.Claim
-	(v1.Outcome)(0),         // 9: intentledger.v1.Outcome
+	(*Outage)(nil),          // 7: intentledger.wire.Outage
+	(*ChoresOut)(nil),       // 8: intentledger.wire.ChoresOut
+	(*v1.Claim)(nil),        // 9: intentledger.v1.Claim
+	(v1.Outcome)(0),         // 10: intentledger.v1.Outcome
 }
 var file_wire_chores_proto_depIdxs = []int32{
-	1, // 0: intentledger.wire.Announcement.offers:type_name -> intentledger.wire.Offer
-	2, // 1: intentledger.wire.Announcement.results:type_name -> intentledger.wire.ChoreResult
-	3, // 2: intentledger.wire.Announcement.load:type_name -> intentledger.wire.CallLoad
-	8, // 3: intentledger.wire.Offer.claim:type_name -> intentledger.v1.Claim
-	9, // 4: intentledger.wire.ChoreResult.outcome:type_name -> intentledger.v1.Outcome
-	4, // 5: intentledger.wire.CallLoad.recent:type_name -> intentledger.wire.Latencies
-	4, // 6: intentledger.wire.CallLoad.usual:type_name -> intentledger.wire.Latencies
-	7, // 7: intentledger.wire.Handoff.providers:type_name -> intentledger.wire.ChoresOut
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: intentledger.wire.Announcement.offers:type_name -> intentledger.wire.Offer
+	2,  // 1: intentledger.wire.Announcement.results:type_name -> intentledger.wire.ChoreResult
+	3,  // 2: intentledger.wire.Announcement.load:type_name -> intentledger.wire.CallLoad
+	9,  // 3: intentledger.wire.Offer.claim:type_name -> intentledger.v1.Claim
+	10, // 4: intentledger.wire.ChoreResult.outcome:type_name -> intentledger.v1.Outcome
+	4,  // 5: intentledger.wire.CallLoad.recent:type_name -> intentledger.wire.Latencies
+	4,  // 6: intentledger.wire.CallLoad.usual:type_name -> intentledger.wire.Latencies
+	8,  // 7: intentledger.wire.Handoff.providers:type_name -> intentledger.wire.ChoresOut
+	7,  // 8: intentledger.wire.Handoff.outages:type_name -> intentledger.wire.Outage
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_wire_chores_proto_init() }
@@ -767,7 +870,7 @@ func file_wire_chores_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_chores_proto_rawDesc), len(file_wire_chores_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
