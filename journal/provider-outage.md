@@ -82,3 +82,27 @@ then answer "parked" at once, the generator asked again, and each refusal wrote 
 **Found on the way.** The simulator's second ledger was never told that a request's wait was over. The ferry is its first client to raise its seq and outwait a refusal, and showed that.
 
 The generator had to change too: it retries a refused step after the time given, as an orchestrator should. 0.8.0's takes the refusal for a surprise, and retries after 5 s.
+
+## Results
+
+Each is one run of the unchanged script, on six cores of a host that eight people shared. In all of them the backlog drained and the audit was clean.
+
+| Build | Effects a second; outage | Most claims in doubt; live attempts | Drained in | A bystander's p99: before; worst 30 s | Exit |
+| --- | --- | --: | --: | --: | --: |
+| Before the change | 2,000 and 4,000; 210 s | 85,000; 88,000 | Never | 15 ms; 20 s | 1 |
+| Credit and the waitlist | 4,000; 60 s | 3,400; 26,500 | 10 s | 78; 119 | 0 |
+| With 1,000 returns a second | 4,000; 210 s | 2,500; 9,000 | 15 s | 47; 1,152 | 1 |
+| With 500, and slower loops | 2,000; 210 s | 2,350; 6,500 | 15 s | 20; 53 | 0 |
+| The same, at a host load of 140 | 4,000; 210 s | 10,400; 22,500 | Over 110 s | 51; 1,314 | 1 |
+
+In the run at 2,000, the bystander's p99 in a typical second went from 10 ms to 14. The worst 30 s were 2.6 times the calm, so the aim of twice is not shown.
+The backlogs are small because half of the generator's retries choose their provider anew. A million waiting steps have not been run.
+
+In the last run a node handed its leaders over twice. Each successor granted every claim that waited for it, until 32 had failed, and 6,700 more fell in doubt the first time.
+A hand-over now carries the outage along, which the simulator shows: 143 more calls without it, and under 10 with it. A leader that dies still costs one such burst.
+
+| What is left | Cost |
+| --- | --- |
+| Each return is a Begin, a refusal and a Release | 1,500 a second beside 2,000 steps. A retry that named its provider in its Begin could be refused for a third of that. |
+| The drain goes at the rate of returns, however much the provider has to spare | Up to half of the outage's length |
+| Calls that hang, and attempts that are killed, report no failure | They begin no outage. Memory's shedding is then the defence, and its retries now thin out. That was not run. |

@@ -11,7 +11,7 @@ The runs below are single ones of that tester's `overload.py`, on a host that ei
 | --- | --- | --: | --: |
 | Shed tasks shared the retries' pace, whose floor of 1,500 a second for each shard is more than its whole capacity for tasks of five steps. | A pace of their own | 9,000 | 3 to 60 s, until 45 s after |
 | The workers were saturated first. The backlog stood in the SDK's turnstile, first come, first served, and reached the ledger as fresh work. | A job that has waited steps aside, and its Begin says `backlog` | 3,500 | 70 to 190 ms |
-| The whole backlog then poured through to be shed, at 29,000 refusals a second, for 10 s. | At most 256 of a process's backlog await an answer | | |
+| The whole backlog then poured through to be shed, at 29,000 refusals a second, for 10 s. | At most 256 of a process's backlog await an answer | 5,000 | 25 to 100 ms |
 
 ## The pace
 
@@ -36,3 +36,24 @@ The Python and TypeScript SDKs let fresh jobs go first, but do not bound the ans
 
 It collects its garbage itself, and had made no room for a burst's. A collection amid 100,000 sleeping attempts took 14 s, and counted as the ledger's wait. It now counts bursts in.
 It also touched its memory before connecting, which takes 0.7 s a GiB on a new virtual machine, and so missed its start three times. That now goes on beside the warm-up.
+
+## Results
+
+**The script still exits with 1.** It wants no second over 100 ms from 10 s after the surge on. These are all the runs with the last design, and every audit was clean.
+
+| Calm p99, ms | Commits a second in the surge | First second under 100 ms | p99 of a typical second afterwards | Seconds over 100 ms, from 10 s on |
+| --: | --: | --: | --: | --- |
+| 14 to 70 | 10,600 to 13,100 | 7 s after it | 45 | 123, 105, 102 |
+| 27 to 160 | 6,600 to 7,200 | 8 s | 60 | Eight, up to 438 |
+| 22 | 10,900 to 13,100 | 7 s | 40 | 116, 118 |
+| 12 | 13,600 to 14,000 | 6 s | 45 | 104 |
+
+So fresh work no longer waits behind the backlog, but it is at about twice to four times its calm p99, and from 6 to 8 s after the surge. The aim is twice, from 5 s. No quiet machine was free.
+
+| What is left | Evidence |
+| --- | --- |
+| A node of one core collects its garbage | Most seconds over 100 ms came with a collection at one or more nodes. |
+| Trips that began late in the surge go on | They have up to seven steps, each stretched by the wait. That is the first 6 s. |
+| The pace sees only the ledger's delay | At 6,000 steps a second a Commit took about 3 ms at the nodes, while fresh work's p99 was 50 to 100 ms. The generator's three cores are the likely rest. |
+
+A cluster of thirty past its limit was not run.
