@@ -34,9 +34,10 @@ Three nodes of one core had ext4 disks of 700 MiB, so a reserve of 67 MiB, under
 
 | Script | Before | After |
 | --- | --- | --- |
-| `full_disk.py`: 40 MiB are left | 20 exits, and nothing served | No exit. New tasks stopped at once, and new steps 1.6 s later. 26 MiB were still free after 45 s. |
+| `full_disk.py`: 40 MiB are left | 20 exits, and nothing served | No exit in four runs. In the first, new tasks stopped at once, and new steps 1.6 s later. 26 MiB were still free after 45 s. |
 | `no_room_at_all.py`: a program takes every byte, again and again, and each node is restarted twice | Not run | No exit, and metrics throughout. Every replica took part 0.5 s after room was made. |
-| The same on one disk | Not run | The cluster served throughout, with a p99 of 34 ms against 29 before the fault. |
+| The same, with the disks filled only once | Not run | The ballast kept all partitions serving, through both restarts. |
+| The first, on one disk | Not run | The cluster served throughout, with a p99 of 34 ms against 29 before the fault. |
 
 In the last run the restarted node logged that its disk lacked acknowledged entries, in three groups that it had led, and forced an election in each.
 That check guesses from the term of the log's last entry, and the full disk had probably stored none of the new term. I did not confirm that.

@@ -52,8 +52,8 @@ Three nodes of one core ran under 2,000 effects a second. The witnesses lay on a
 
 | Script in `test/failures` | Before | With `--witness` |
 | --- | --- | --- |
-| `second_fault.py`: a reboot beside a dead node | Down until an operator acted | All partitions served in 1.0 s. |
-| `power_cut.py`: the third node is 15 s late | Down for 16.4 s | They served in 1.3 s. |
+| `second_fault.py`: a reboot beside a dead node | Down until an operator acted | All partitions served in 1.0 to 1.1 s, in three runs. Without the flag they still wait. |
+| `power_cut.py`: the third node is 15 s late | Down for 16.4 s | They served in 1.2 to 1.3 s, in three runs. |
 | `rolled_back.py`: a disk is put back by blocks | Not run | No partition served until the absent node returned. |
 
 800 seeds of the simulator with witnesses passed, with 2,060 disks rolled back. In a third of them, some starts lack the witness. Four planted bugs are caught, two of them by the first seed.
