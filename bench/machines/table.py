@@ -307,7 +307,7 @@ class Run:
                 print(f"- parked steps, whose claims count as never resolved: {parked}")
                 for key in ("ledger_wait_prior_30s", "ledger_wait_next_30s"):
                     print(f"- {key}: {show(tails(waits(reports, [f'events.{i}.{key}'])))}")
-            else:
+            elif any("probes" in e for e in events):
                 for key in ("serving_again_ms", "longest_probe_ms", "longest_probe_s"):
                     print(f"- {key}: {max(e.get(key, 0) for e in events)}")
 
