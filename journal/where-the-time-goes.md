@@ -182,3 +182,36 @@ I expected a further core for the tunnel to close the gap between the medians. I
 ## The question for the last run on thirty
 
 Do the goals for thirty nodes hold, with both arrangements run three times in turn, and with five calm minutes before the loss? And can 40,000 workers reconnect? The machines are as at first, with five cores for each generator.
+
+### At a8a44d76
+
+The hosts were noisy again: about six of the 30 machines lost half their cores or more. All nine audits were clean, and no healthy attempt was fenced.
+The generators had idle cores, but lost some to their hosts too. 99% of trips began within 37 ms of their time.
+
+| Three runs of each, in turn | Ten of 3 | One of 30 | The goal |
+| --- | --- | --- | --- |
+| The most that was carried, effects/s | 155,000; 143,000; 156,000 | 96,000; 93,000; 98,000 | 80%. **Missed,** at 62 to 65%. |
+| Carried at 162,000 offered | The same | 95,000; 78,000; 94,000 | 90% of its most. **Missed once,** at 84%. |
+| p99 at 45,000, of the median cluster | 174; 283; 220 | 272; 754; 311 | Twice. Missed once. |
+| At 67,500 | 245; 307; 229 | 401; 799; 502 | Missed twice |
+| At 90,000 | 213; 243; 193 | 938; 1,876; 963 | Missed |
+
+The earlier runs had shown 88% and 93%, but they stopped at 126,000, which is under the limit of the ten.
+
+| The fleet on 30 nodes | p50 | p99 |
+| --- | --- | --- |
+| The floor, three times | 24 to 29 | 98; 243; 181 |
+| Five calm minutes | 32 | 233 |
+| The 30 s after the loss | 51 | 420 |
+| The 25 s after the return | 36 | 303 |
+
+That is 1.3, 2.3 and 1.7 times the floor's middle run. On the quiet hosts it had been 2.2, 3.9 and 3.1 times. So the goal of twice is **missed**.
+Every partition had a leader after 0.26 s, and no probe took over 0.46 s. In the five calm minutes, 33 of the 120 partitions changed their leader, 113 times in all, against a goal of 2%.
+Each of the 28 verdicts of sickness fell on a machine that had just lost 0.7 to 2 cores. So the moves were for a cause, but a machine that stays starved is tried again after 5, 20 and 80 s.
+
+With the generator mended, 40,000 workers connected in 4 s, and had all their connections reset twice. The p99 reached 3 s and was back after 3 s. The median wait in calm was about 70 ms, since such light workers send everything through homes.
+When 1,500 claims were orphaned at the second reset, 99% took 18 s.
+
+## The question for the second table
+
+What have the changes since the first table gained at full size? The machines and the load are as they were, but `--join` names three nodes.
