@@ -81,3 +81,6 @@ I expected 4% more CPU to go unnoticed. But a survivor is nearly full, and its w
 It then leads 15 in place of 6. In the profiles that cost is spread over the library's `Step` and `Ready`, the envelope and the log, with no part above 2% of the node. It would have to fall to a fifth.
 
 So the default stays, and **a cluster made with defaults on three nodes still spreads over only twelve.** Several partitions in one Raft group would make more of them free, but parting them later is a split.
+
+With `--partitions 30`, three real nodes with TLS grew to 30 under 300 effects a second, in one run. Within 30 s of the 27 starting, each node held three replicas and led one partition. All 27 were then removed again, one by one.
+The audit was clean, and no healthy attempt was fenced. The 30 shared three cores, which were full from then on: the p99 was 6 s while they joined and about 0.2 s afterwards. So this shows where the leaders go, and not what growth costs.
