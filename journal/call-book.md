@@ -21,7 +21,7 @@ Each guess mended one pattern, and a generator found another: RU17, RU18, RU28 a
   So does a `Finish` that lacks what the step itself has cancelled. The first version missed that, and refused the retry that came to mend it.
 - **A decline is an answer too,** if a second choice followed it (R406). Granting the call again would let a `replace` cancel that choice first, and turning it into a swap would hold two rooms
   where the caller asked for one. The answer is a flag on DIFFERS, so that older clients get a refusal that they know. A retry that gives up there is listed. At first it was taken to want nothing else, which cancelled the second choice after any failure between the two calls (R516).
-- **Turns are not answered from the book.** A model is briefed on what stands, so its call for the Ritz is a wish to change back.
+- **A model's calls are not answered from the book.** A model is briefed on what stands, so its call for the Ritz is a wish to change back.
 - **1,000 calls.** The book is stored whole with its step. With 10,000, the test of big tasks' cost showed each save growing with the step.
 
 ## Wrong guesses
@@ -59,7 +59,7 @@ What that took:
 - **It had no rival and no provider that relents.** With those, a refused capture was made on the hold that its step placed later (RT1).
 - **It counted a run as a mere refusal if the second retry ended right,** although that retry had booked and cancelled a room again. Counted as wrong, that was 46 of 704,615 runs at four calls (RT2).
 
-At level 6 the new entries are not written, since 0.8.0 could not fold them. So a step that fails during a rolling upgrade can still have its caught refusal granted.
+At level 6 the new entries are not written, since 0.8.0 could not fold them. So the retry of a step that fails during a rolling upgrade [must first repeat its work](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md).
 
 ## A full book
 
@@ -72,7 +72,7 @@ A full book used to answer nothing, so the retry of a step with 1,000 changes ma
 | Go on answering, and refuse only a change of the step's own work | Chosen. A call that was not booked is judged by what stands, and that is right while the step leaves its effect and needs alone. |
 
 The check runs with a book of one or two calls (`-every.book`). The refusal was CONFLICT at first, which programs catch and go on from: 2,362 of 79,293 sampled runs ended otherwise. As `invalid_argument`, 74 of 123,448 did, because a change that began in the last free
-entry was booked by half. With a tenth more room, none of 205,282 does. What stays: past 1,100 calls a caught refusal is not recorded, and a retry judges it anew.
+entry was booked by half. With a tenth more room, none of 205,282 does. Past 1,100 calls a caught refusal is not recorded, and the same rule then holds as for level 6.
 
 ## Cost
 

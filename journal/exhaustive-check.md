@@ -6,11 +6,21 @@ The check draws nothing. It runs every program of a few calls on the real rules,
 **A new bug in these rules gets a call or a failure in the check before it gets a fix.** The calls are listed in `every_call_test.go`, in `internal/server/ledger`.
 
     go test ./internal/server/ledger -run Exhaustive -v                   # programs of 2 calls
-    go test ./internal/server/ledger -run Exhaustive -v -every.calls 3    # as in CI
+    go test ./internal/server/ledger -run Exhaustive -v -every.calls 3 -every.menu    # and of all menus
 
 ## What it runs
 
-A program is made of 28 calls, which book, charge, hold, capture, release, add, refund and cancel. Seven are declined. It runs after three pasts: nothing, a room, and a paid room.
+A program is made of the calls of one menu. It runs after three pasts: nothing, a room, and a paid room.
+
+| Menu | Calls | What they add |
+| --- | --: | --- |
+| sales | 28 | They book, charge, hold, capture, release, add, refund and cancel. Seven are declined. |
+| batches | 16 | Groups, with items that are declined or kept. An attempt may die between two items' reports. |
+| limits | 18 | A card, a budget, and an exclusive slot that another task holds. Limits relent with the providers. |
+| tokens | 18 | `replaces`, swaps, `of` and cancels by a token that is given or looked up, also into another slot |
+
+One menu of all these calls would have about 40 times the programs of `sales` at four calls. The three small ones together have under half as many.
+
 It catches declines and refusals, and goes on. So the counts below are no rates of real use.
 
 An attempt dies or raises between any two calls, or dies after a replacement has made room, before its provider hears, or after its provider has acted.
@@ -24,6 +34,7 @@ An attempt dies or raises between any two calls, or dies after a replacement has
 | Late confirmations | Webhooks confirm every call, again and again | Make the same calls as a run with no failure |
 | Lost sale | A provider ends any sale, before any call of the retry | Be refused, or told the truth |
 | Rollback | The attempt undoes its sales, with or without stating that, and may die half way | Finish anew, or be told of the option |
+| Incomplete book | The attempt ran at level 6, or its book was full | Be refused, or make no other call. [Three cases](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md) are left out. |
 | Loop | A list has declined items, gains or loses one, and may have a fallback beside it | Make each item once, or not finish. Never hold both choices. |
 
 A run is *wrong* if it breaks that, whether or not its task is listed, and the test then fails. It is *safe* if it is only refused or listed for no good reason.
@@ -60,6 +71,19 @@ It fails without each cure. At two calls, or three items:
 | The fix of RT1, at three calls | 42 of 260,640 with a rival |
 | The fix of RT2, at four calls | 46 of 704,615 sampled |
 
+### The small menus
+
+| Menu, at three calls | Runs | Wrong at first | Wrong now |
+| --- | --: | --: | --: |
+| batches | 100,234 | 485, which were TB9 | 0 |
+| limits | 116,202 | 287 of 97,464 | 0 |
+| tokens | 147,551 | 42 of 123,893 | 0 |
+
+[RW1](bugs/RW1-a-retry-is-granted-what-its-step-was-refused.md) has the causes. Four more families showed only once a menu had gained a call, or with two failures.
+A model tester's random programs on real nodes found six of the same bugs, and two that no menu had a call for.
+
+One rule for all refusals was considered: give a refusal again whenever its step has done anything since. A step that is over its budget, mails an alert and raises would then never be served, even after the budget was raised.
+
 ## The safe runs that stay
 
 - Ann's room is declined and Bob's is booked, with no `in_loop`. The retry is DRIFT, as a fallback must be. Nearly all safe runs are like this.
@@ -73,9 +97,12 @@ It fails without each cure. At two calls, or three items:
 - **Its worker was kinder than the SDKs,** since it sent a `seq` with each pricing run. A check of the rules holds only for clients that send what its worker does.
 - **The first judges of a rival and of a provider that relents were too strict.** A retry makes a relented call after calls that came after it, a caller who is told STALE may ask again, a half-done replacement frees a slot for the rival, and a charge whose needs the rival has changed is priced on all that stands.
   The runs with no failure now allow for each. A program whose cancel depends on a declined call is held only to the truth.
+- **Half of a scope is not the scope.** Four wrong runs of the menu `limits` were all in the half that had not been run before a landing.
+- **The new menus' first judges were too strict.** A retry that looks up what stands has been told that its room has gone. A program that names the room which it replaces means to lose that room's added night.
+  A rival may fill the slot that a replacement is moving to. Those allowances apply only to programs with such calls, so `sales` is judged as before.
 
 ## Cost, and what it lacks
 
-A run takes about 0.5 ms of one core, nearly all of it in the rules. `-every.parts` and `-every.part` deal a scope out to several machines.
+A run takes about 0.5 ms of one core, nearly all of it in the rules. The profile is flat, with a third in allocation. Collecting five times as seldom gained nothing. `-every.parts` and `-every.part` deal a scope out to several machines.
 
-It has no groups, parallel calls, real turns, approvals, budgets, accounts, imports or restores. `-every.reopen` stores and reads the task between attempts, and `-every.book` shrinks the call book. Neither is set in CI.
+It has no parallel calls, real turns, approvals, amendments by a total, imports or restores. `-every.reopen` stores and reads the task between attempts, and `-every.book` shrinks the call book. Neither is set in CI.
