@@ -59,7 +59,7 @@ What that took:
 - **It had no rival and no provider that relents.** With those, a refused capture was made on the hold that its step placed later (RT1).
 - **It counted a run as a mere refusal if the second retry ended right,** although that retry had booked and cancelled a room again. Counted as wrong, that was 46 of 704,615 runs at four calls (RT2).
 
-At level 6 the new entries are not written, since 0.8.0 could not fold them. So the retry of a step that fails during a rolling upgrade [must first repeat its work](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md).
+At level 6 the new entries are not written, since 0.8.0 could not fold them. So the retry of a step that fails during a rolling upgrade [must first account for its effects](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md).
 
 ## A full book
 

@@ -19,7 +19,7 @@ A program is made of the calls of one menu. It runs after three pasts: nothing, 
 | limits | 18 | A card, a budget, and an exclusive slot that another task holds. Limits relent with the providers. |
 | tokens | 18 | `replaces`, swaps, `of` and cancels by a token that is given or looked up, also into another slot |
 
-One menu of all these calls would have about 40 times the programs of `sales` at four calls. The three small ones together have under half as many.
+One menu of all these calls would have about 50 times the programs of `sales` at four calls. The three small ones together have under half as many.
 
 It catches declines and refusals, and goes on. So the counts below are no rates of real use.
 
@@ -34,7 +34,7 @@ An attempt dies or raises between any two calls, or dies after a replacement has
 | Late confirmations | Webhooks confirm every call, again and again | Make the same calls as a run with no failure |
 | Lost sale | A provider ends any sale, before any call of the retry | Be refused, or told the truth |
 | Rollback | The attempt undoes its sales, with or without stating that, and may die half way | Finish anew, or be told of the option |
-| Incomplete book | The attempt ran at level 6, or its book was full | Be refused, or make no other call. [Three cases](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md) are left out. |
+| Incomplete book | The attempt ran at level 6, or its book was full | Be refused, or make no other call. [Four cases](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md) are left out. |
 | Loop | A list has declined items, gains or loses one, and may have a fallback beside it | Make each item once, or not finish. Never hold both choices. |
 
 A run is *wrong* if it breaks that, whether or not its task is listed, and the test then fails. It is *safe* if it is only refused or listed for no good reason.

@@ -8,7 +8,7 @@ import (
 )
 
 // A book has a gap if it lacks a refusal that its step may have caught: the book was full, or the attempt ran below level 7.
-// A retry cannot be given that refusal again, and any new call of its may be that one. So it must first repeat its step's work.
+// A retry cannot be given that refusal again, and any new call of its may be that one. So it must first account for its step's effects.
 
 func (b *callBook) hasGap() bool { return b != nil && b.gap }
 
@@ -46,15 +46,14 @@ func (t rulebook) wentOnFromUnbookedRefusal(s *step) bool {
 	return false
 }
 
-// mayFallInGap reports whether a retry asks for something new while it has yet to repeat some of its step's work. A call that was declined
+// mayFallInGap reports whether a retry asks for something new while it still owes an effect. A call that was declined
 // before is no such thing.
 func (t rulebook) mayFallInGap(r *v1.ClaimRequest, v *claimVerdict) bool {
 	s := v.step
 	if !s.book.hasGap() || s.book.abandoned || !s.isRetry() || !isBooked(r) || v.resumes != nil || r.Dry.GetNeedsOnly() && v.unmet == nil {
 		return false
 	}
-	toCome := func(b *bookedCall) bool { return b.reachedBy != s.began && !t.movedNothing(b) }
-	if !slices.ContainsFunc(s.book.all(), toCome) && t.owesNothing(s) {
+	if t.owesNothing(s) { // A cancel that is still to come does not count. A retry that goes by what stands could never repeat it.
 		return false
 	}
 	kind := kindHash(v.slot.kind)
@@ -67,5 +66,5 @@ func (t rulebook) mayFallInGap(r *v1.ClaimRequest, v *claimVerdict) bool {
 func (x *call) refuseInGap(v *claimVerdict) *v1.Result {
 	return x.refuse(v1.Reason_REASON_DRIFT, x.firstOwed(v.step, "", func(*claim) bool { return true }),
 		"an earlier attempt of %s/%s went on from a refusal that is not on record, which may have been this call's; "+
-			"first repeat, keep or cancel what that attempt did, or make this call in a new step", x.key.Name, v.step.name)
+			"first repeat, keep or cancel the effects of that attempt, or make this call in a new step", x.key.Name, v.step.name)
 }

@@ -333,7 +333,8 @@ func TestExhaustiveRetryWithAnIncompleteBookMakesNoOtherCall(t *testing.T) {
 }
 
 // hidesItsGap reports whether a run has a failed call of which an incomplete book leaves the ledger no sign: a refusal that was
-// never noted, a call that is made later after all, or one that would keep its second choice.
+// never noted, a call that is made later after all, or one that would keep its second choice. It is also true if the step
+// then took an effect away, since its retry may owe nothing.
 func hidesItsGap(calm *worker) bool {
 	var failed []*move
 	for _, line := range calm.log {
@@ -344,7 +345,10 @@ func hidesItsGap(calm *worker) bool {
 			if granted && slices.ContainsFunc(failed, func(earlier *move) bool { return earlier.what == m.what }) {
 				return true
 			}
+			replaces := m.ifDiffers == v1.IfDiffers_IF_DIFFERS_REPLACE || m.how == v1.Succession_SUCCESSION_REPLACE
 			switch {
+			case len(failed) > 0 && (answer.word == "cancelled" || answer.word == "declined" && replaces || granted && m.purpose == v1.Purpose_PURPOSE_RELEASE):
+				return true
 			case answer.word == "got" || answer.word == "kept" || m.cancels:
 			case m.ifDiffers == v1.IfDiffers_IF_DIFFERS_KEEP && granted, m.priced && answer.word == "UNMET", m.exclusive:
 				return true
