@@ -51,13 +51,15 @@ The figures of 0.8.0 are from an earlier day, and were not taken in turn with th
 
 The disk's rows are the gain of the [commit without it](without-the-leaders-disk.md) alone, up to the hand-over. The judge's gain without the ending of streams was not measured.
 
-**The fleet at its peak does not show this.** One run took three nodes of two cores and 2,000 workers at 6,000 effects a second through six faults of 33 s, 13 s apart. The audit was clean, no healthy attempt was fenced,
-and there were just the four right verdicts. But single seconds had a p99 of 200 to 2,000 ms, and one of 184 came before any fault. Their cause was not traced.
+**The fleet at its peak** is three nodes of two cores, and 2,000 workers at 6,000 effects a second. Two runs took it through faults of 33 s, 13 s apart. The audits were clean, no healthy attempt was fenced, and no verdict was false.
 
-| From 3 s after the fault began, for 30 s | Silent | 30% of a core | Loses 1% | Disk stalls | Loses 2% | Loses 10% |
+| p99 in ms, for 30 s from 3 s after the fault began | Silent | 30% of a core | Loses 1% | Disk stalls | Loses 2% | Loses 10% |
 | --- | --: | --: | --: | --: | --: | --: |
-| p50, ms | 13 | 16 | 15 | 10 | 13 | 12 |
-| p99, ms | 38 | 84 | 1,319 | 393 | 247 | 57 |
+| First run | 38 | 84 | 1,319 | 393 | 247 | 57 |
+| Second run, to trace the first's bad seconds | | | 26 | 28 | | |
+
+The second run's report shows the generator collecting its garbage at 27 and 86 s, when it was up to 500 ms late and the p99 reached 623. The first run had bad seconds at 27, 87, 145 and 204 s, and the next collection would have
+fallen in the loss of 2%. So its three large figures are probably the generator's, but that run's report was not kept. The quota's 84 has no such excuse, and is just over twice the silent node's.
 
 On thirty machines whose hosts stole up to 3.7 cores, every verdict outside a network cut fell on a machine with much stolen time. Three of them relapsed after their first rest of 5 s, at a cost of eight hand-overs each time.
 In five calm minutes of a later run, six of the thirty machines lost half their cores or more. All 28 verdicts fell on machines with stolen time, but they caused 113 moves of 33 partitions. That is far above the aim of 2%.
