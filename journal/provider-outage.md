@@ -94,11 +94,12 @@ Each is one run of the unchanged script, on six cores of a host that eight peopl
 | With 1,000 returns a second | 4,000; 210 s | 2,500; 9,000 | 15 s | 47; 1,152 | 1 |
 | With 500, and slower loops | 2,000; 210 s | 2,350; 6,500 | 15 s | 20; 53 | 0 |
 | The same, at a host load of 140 | 4,000; 210 s | 10,400; 22,500 | Over 110 s | 51; 1,314 | 1 |
+| With the hand-over below | 2,000; 210 s | 2,350; 6,400 | 15 s | 13; 44 | 0 |
 
-In the run at 2,000, the bystander's p99 in a typical second went from 10 ms to 14. The worst 30 s were 2.6 times the calm, so the aim of twice is not shown.
+In the runs at 2,000, the bystander's p99 in a typical second went from 10 ms to 14. The worst 30 s were 2.6 and 3.4 times the calm, so the aim of twice is not shown.
 The backlogs are small because half of the generator's retries choose their provider anew. A million waiting steps have not been run.
 
-In the last run a node handed its leaders over twice. Each successor granted every claim that waited for it, until 32 had failed, and 6,700 more fell in doubt the first time.
+In the last run at 4,000 a node handed its leaders over twice. Each successor granted every claim that waited for it, until 32 had failed, and 6,700 more fell in doubt the first time.
 A hand-over now carries the outage along, which the simulator shows: 143 more calls without it, and under 10 with it. A leader that dies still costs one such burst.
 
 | What is left | Cost |
