@@ -79,6 +79,7 @@ func (n *control) gossip() {
 	id := ids[n.config.Rand.IntN(len(ids))]
 	if id != n.id {
 		n.gossiped = n.Peers.Of(id)
+		n.gossiped.Gossiped(n.now)
 		n.envelopeWithClock(id).Ping = true
 	}
 }

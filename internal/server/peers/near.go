@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"time"
 
 	"intentledger/internal/server/wire"
@@ -10,6 +11,7 @@ import (
 type nearLink struct {
 	near                bool
 	leastTrip, lastTrip time.Duration // by the system's count, and of a ping
+	gossipedAt          time.Duration // of a ping for news that has had no answer, or 0
 	untold              *wire.Packets
 }
 
@@ -23,6 +25,17 @@ func (p *Peer) SentNear(count *wire.Packets) {
 func (p *Peer) TellPackets() (count *wire.Packets) {
 	count, p.untold = p.untold, nil
 	return count
+}
+
+// Gossiped notes a ping that Tick did not ask for. Its answer would make a later ping's trip look short.
+func (p *Peer) Gossiped(now time.Duration) { p.gossipedAt = now }
+
+// noteTrip takes an answer for that of the oldest ping.
+func (p *Peer) noteTrip(now time.Duration) {
+	if p.askedSince != 0 {
+		p.lastTrip = now - min(p.askedSince, cmp.Or(p.gossipedAt, now))
+	}
+	p.gossipedAt = 0
 }
 
 // ExcessTrip is how much longer the last ping took than the link needs.

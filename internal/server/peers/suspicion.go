@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"cmp"
 	"time"
 )
 
@@ -111,7 +110,8 @@ func (p *Peer) unsteady(now time.Duration) bool { return now < p.unsteadyUntil }
 // Answered notes that the envelope just heard was the answer to a ping. A long link that is in steady
 // use has no long gaps, so only its round trip shows how long a ping must be waited for.
 func (p *Peer) Answered(now time.Duration) {
-	p.lastTrip, p.askedSince = cmp.Or(p.UnansweredFor(now), p.lastTrip), 0
+	p.noteTrip(now)
+	p.askedSince = 0
 	p.publish(now)
 	if p.timedAt != 0 {
 		p.delays.note(now, now-p.timedAt)
