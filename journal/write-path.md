@@ -100,3 +100,49 @@ Each node was made to collect every second, with one node down. A mark took 60 t
 A trace showed why seats lose. A seated goroutine that meets a lock loses its processor to a mark worker, and is then queued behind a napping seat for 10 ms. Niceness helps only with locked threads.
 So the seats are left and rounds grow during a mark. I did not take `runtime.GC`, which repeats a collection that has just begun, so the kept pair was not timed as such.
 
+## The result
+
+**The goals are missed.** `bench/fleet.sh` ran 0.8.0 and this build in turn on the quiet machine, whose host then withheld 100 s of CPU, so the runs differ more than the builds do.
+Each run began while the last one drained, on other cores. This build also has the same release's changes to the SDK and to replication. Every audit was clean, and no healthy attempt was fenced.
+
+| | 0.8.0 | This build | Floor, one run | Goal |
+| --- | --- | --- | --- | --- |
+| Calm median, ms | 12.4, 15.0, 25.7 | 9.2, 15.6, 13.2 | 2.1 | |
+| Calm p99 | 32, 77, 197 | 24, 74, 138 | 4.7 | 10, or 0.4 of 0.8.0's |
+| Median after the loss | 24, 24, 85 | 13, 62, 35 | 2.0 | |
+| p99 after the loss | 96, 89, 449 | 89, 455, 176 | 150; an hour earlier, 6.5 | 20, or 0.4 |
+| µs an effect | 619, 626, 683 | 660, 717, 692 | | |
+| 99% of orphans resolved, s | 9.1, 9.2, 11.7 | 8.6, 13.0, 11.0 | | 10 |
+
+So these runs show no gain in the p99 after the loss, and must be repeated on a calm host. I did not run this build at 15,000 effects a second. No earlier variant came near: a Commit's median was 13 ms or more, on 1.8 cores. Nor did I run 884c26b.
+
+The other loads ran once each for 12 s, side by side on one disk, without TLS. The first five ran before the last tuning. Cells are the median and p99 in ms.
+
+| Load | 0.8.0 | This build |
+| --- | --- | --- |
+| Effects of 4 KB, 3,000 a second | 11.5, 21 | 7.2, 14 |
+| 20,000 a second from one client | 20, 38 | 16, 36 |
+| Nodes of one core | 12.0, 26.5 | 11.8, **28.5** |
+| Three nodes on the same two cores | 22, 46 | 16, 35 |
+| 32 callers that wait for each answer | 9.3, 13 | 6.1, 9.3 |
+| Effects of 64 KB, 140 a second | 6.9, 16 | 6.9, 15 |
+| Steps of 200 effects | 11, 20 | 7.0, 15 |
+| Load that rises from 4,000 to 24,000 a second | 28, 72 | 26, **88** |
+| 300 partitions | 19, 77 | 12, 69 |
+| Nodes of four cores, 15,000 a second | 21, 40 | 16, 33 |
+| A quota of two cores | 11.2, 24.9 | 9.9, **27.5** |
+| The batched peak, thousands a second, three runs in turn | 79, 71, 76 | **72**, **68**, 76 |
+
+The bold figures are worse than 0.8.0's, and too few runs were made to tell that from noise. Small rounds cost up to 29% more CPU while there is some to spare.
+
+## What is left to the floor
+
+These are for the quiet machine, where the floor's write takes 0.6 ms on 0.7 cores a node.
+
+| Part | Now | What stands in the way |
+| --- | --- | --- |
+| A write in calm | 3.0 ms | 1.5 is two syncs in turn on a shared disk. The rest is waiting for a shard that is 65% busy, five times. |
+| With a node down | 4.7 ms | The node uses 1.64 of 2 cores. Each partition's entry has about two writes, and its own pass through Raft. |
+| A second with a collection | p99 of 17 to 53 | A mark needs a core that is not there. It comes every 10 s, so it takes less garbage or less CPU. |
+| The second of the retries | p99 of 67 | It sets the p99 after the loss, and has not been profiled. **Begin here.** |
+| 15,000 effects a second | Missed | Both cores are full. It needs less CPU for each message. |
