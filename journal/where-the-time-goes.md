@@ -1,7 +1,8 @@
 # Where the time goes at full size
 
-The brief's fleet runs on 300 nodes with clean audits. Its median wait is twice the floor's, and its p99 is four times.
-The nodes mostly wait. The median is set by a third hop in each write, and the p99 by a few starved machines that keep their leaders.
+The brief's fleet runs on 300 nodes with clean audits. In two runs its median wait was 1.7 and 2.5 times the floor's, and its calm p99 3.6 and 2.4 times.
+The nodes mostly wait. The median is set by a third hop in each write, and the p99 by starved machines that keep their leaders.
+[The second run](#the-second-table-at-9914d767) had much busier hosts, so it does not show what the changes between them gained.
 
 ## The question for many machines
 
@@ -28,6 +29,7 @@ The fleet's effects make 3.5 on average: Begin, Claim, a Mark for half of them, 
 
 The run carried 6,026 effects a second, with 41,218 live attempts. The audit of 1.6 million effects was clean, and no healthy attempt was fenced.
 The generators were not the limit: each used under one core of six, and 99% of trips began within 2.5 ms of their time.
+They did collect garbage about every 30 s, for 0.1 to 0.5 s, which may add to the p99.9.
 
 | Phase | The limit, and how it was counted | Half | 90% | The last | Why the last were last |
 | --- | --- | --- | --- | --- | --- |
@@ -215,3 +217,73 @@ When 1,500 claims were orphaned at the second reset, 99% took 18 s.
 ## The question for the second table
 
 What have the changes since the first table gained at full size? The machines and the load are as they were, but `--join` names three nodes.
+
+## The second table, at 9914d767
+
+**These hosts were far busier.** They withheld 1.2 of the median machine's seven cores, where it had been 0.16, and over 3.6 from a tenth of them. The floor's p99 rose from 52 ms to 134.
+So compare the ratios and the counts, and not the waits. This build lacks the last changes to a write's path (fd21c24d and bf167c1f).
+
+The run carried 5,997 effects a second, with 41,158 live attempts. The audit of 1.6 million effects was clean, and no healthy attempt was fenced.
+Each generator used at most one core of six, and none collected garbage after the warm-up. 99% of trips began within 7 ms of their time, and within 29 ms after the return.
+
+| Phase | The limit, as above | Half | 90% | The last | The first table's last | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start: 300 nodes listen | 0.3 s | 0.2 s | 0.6 s | 2.2 s | 3.4 s | One slow machine. Its three nodes missed `init` and joined just after, so there were 1,188 partitions. |
+| Founding: 1,189 groups have leaders | 1.1 s | 2.1 s | 2.2 s | 2.6 s | 20.3 s | A starved machine. The gain is the short `--join` list's. |
+| Workers connect | 0.1 s | 0.8 s | 1.1 s | 1.2 s | 1.6 s | Not traced |
+| Workers dial leaders | | | | Never | Never | Unchanged: from 420 sockets for 100 workers to 3,600 |
+| Failover: 165 partitions | 0.09 s | 0.27 s | 0.62 s | 1.81 s | 0.47 s | The last five fell to one machine that had lost 4.7 cores, and took two or three elections. |
+| 5,057 orphaned claims | 6 s | 6.5 s | 7.6 s | 11.2 s for 99% | 9.4 s | Not traced. Three steps were parked. |
+| Rebuild: 466 replicas | Now paced, to 16 s | 10 s | 18 s | 20 s | 4.8 s | They were last in the order. |
+| Return: 447 replicas are back | Under 0.1 s | 4.2 s | 7.5 s | 11.6 s | 9.6 s | Machines that had lost 2 to 4.6 cores |
+| Return: 283 leaders have moved | Paced | 12.9 s | 18.5 s | 45 s | 16.2 s | A starved machine was given leaders again after its rest. |
+
+| New work's wait, ms | p50 | p99 | p99.9 | The worst second's p99 | The p99 over the floor's | That in the first table |
+| --- | --- | --- | --- | --- | --- | --- |
+| The floor, straight to leaders | 23 to 26 | 132 to 136 | | | | |
+| The floor, through homes | 36 | 165 to 224 | | | | |
+| The 30 s before the loss | 58 | **322** | 561 | 606 | 2.4 | 3.6 |
+| The 30 s after the loss | 69 | **672** | 3,637 | 3,981 | 5.0 | 5.9 |
+| The rebuild's 30 s | 51 | 281 | 459 | 399 | 2.1 | 2.6 |
+| The 30 s after the return | 44 | 635 | 2,015 | 2,179 | **4.7** | 2.1 |
+
+The p99 after the loss is 2.1 times that before it, so this run **misses** the goal of two. Its worst second came 28 s after the loss, when a probe waited 4.1 s. Three nodes called themselves sick for `packet_loss` as it began, and dozens of leaders moved. It was not traced further, and neither was the worse return.
+
+A Commit took 15.6 ms on average at its first node, where it had taken 7.4. A round trip's median was 4.4 ms, its p99 60 ms, and a sync's mean 1.8 ms. All three had about doubled.
+
+| A node, of its two cores | Calm: median, 90% | After the loss | In the rebuild | After the return |
+| --- | --- | --- | --- | --- |
+| Computing, in user code | 9%, 11% | 9%, 12% | 10%, 13% | 10%, 13% |
+| In the kernel | 7%, 9% | 7%, 9% | 9%, 12% | 8%, 11% |
+| Waiting for requests and for peers | 84%, 80% | 84%, 79% | 81%, 76% | 81%, 76% |
+| Meanwhile, the time that a sync is out | 26%, 60% | 27%, 63% | 24%, 57% | 23%, 69% |
+| Meanwhile, threads that wait for a core | 0.27, 0.63 | 0.26, 0.62 | 0.32, 0.84 | 0.28, 0.65 |
+| Apart: the tunnel's cores | 0.33, 0.38 | 0.35, 0.41 | 0.34, 0.42 | 0.34, 0.42 |
+| Apart: the cores that its host withheld | 1.2, 3.6 | 1.2, 3.4 | 0.9, 3.1 | 0.8, 2.6 |
+
+| Counts | First | Second |
+| --- | --- | --- |
+| An idle node's cores | 0.11 | 0.07 |
+| The nodes' CPU for an effect, ms | 16.7 | 16.3 |
+| Of that, sleeping and waking; timers and meters | 25%; 11% | 21%; 16% |
+| Connections that nodes opened in the return's first second | 22,450 | 14,400 |
+| TCP segments that a machine sent again, a second, in calm | 0.1 | **282** |
+| Elections in the first 90 s | 282 | 341 |
+
+The segments that were sent again are probably needless: nodes now resend after 20 ms, and over 1% of these round trips took longer than that. They may also explain those verdicts of packet loss. No run has separated this.
+
+### Past the brief, again
+
+The same steps of `throughput.json` **failed**. At 160,000 offered, the workers of nine generators used up their 20,000 files, and those runs ended with no audit. Five more ran late. The eleven audits were clean.
+Up to there the p50 and p99 were 76, 313 at 20,000; 126, 635 at 40,000; and 291, 1,303 at 80,000. The nodes took about 100,000 commits a second at most, used 0.73 of a core, and shed almost nothing.
+Renewals rose to 82,000 a second. So the hard case stands: when 300 nodes are overloaded, their workers add dials and renewals, and the nodes do not see the queue.
+
+## What is left to the floor
+
+| At 300 nodes | Distance | How we know | What might close it |
+| --- | --- | --- | --- |
+| The hop through a home | 9 and 12 ms of the median | The floor, both ways | A relay on the workers' machine. A worker with three effects a second cannot pay for 300 connections. |
+| Raft, the rules, TLS and wake-ups | 4 ms on calm hosts, 22 on busy ones | The ledger against the floor through homes | Fewer wake-ups, since each may wait for a withheld core |
+| Starved machines | The calm p99: 186 ms, against 80 in quiet seconds | Round trips and withheld cores, by the second | Longer rests, and moving a starved machine's replicas. In the second run, one that lost 3.7 cores throughout kept its 12 leaders. |
+| The failover | 0.13 and 0.18 s at the median | The logs | Not choosing a starved successor |
+| Messages that no effect needs | 45,000 for renewals and 14,000 pings a second, beside 160,000 for writes | `peer_messages_total`, second run | Renewals that ride with other requests |
