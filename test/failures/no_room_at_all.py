@@ -5,10 +5,14 @@ full=1 only one is. The cluster must then serve throughout.
 
     no_room_at_all.py BIN [full=3] [greedy=1]
 """
-from rig import *
+
+import threading
+import time
+
+from rig import DIR, Load, arg, cluster, sh, status, until, verdict, whole, workload
 
 nodes, greedy = cluster(disk_mib=700), arg("greedy", 1)
-full, filling, faults = nodes[:arg("full", 3)], True, []
+full, filling, faults = nodes[: arg("full", 3)], True, []
 load = Load(workload(duration_s=60)).watch(nodes)
 
 

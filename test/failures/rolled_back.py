@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
 """Writes land on n0 and n1 alone. Both lose power, and n1's whole disk is put back from an image. n1 and n2 must serve nothing until n0 returns.
 
-    rolled_back.py BIN [back=1] [witness=1]      back=0 is the control: nothing is put back, so they must serve
+rolled_back.py BIN [back=1] [witness=1]      back=0 is the control: nothing is put back, so they must serve
 """
-from rig import *
+
+import signal
+
+from rig import DIR, Load, arg, cluster, sh, status, until, verdict, workload
 import witness_disk
 
 back = arg("back", 1)
@@ -24,4 +27,7 @@ served = until(lambda: any(p.get("serving") for p in status().get("partitions", 
 print(sh(f"grep 'old copy' {DIR}/n1.log", False))
 n0.start()
 r = load.report()
-verdict("without n0, " + ("no partition served" if served is None else f"a partition served after {served} s"), (served is None) != bool(back) or r["dirty"])
+verdict(
+    "without n0, " + ("no partition served" if served is None else f"a partition served after {served} s"),
+    (served is None) != bool(back) or r["dirty"],
+)
