@@ -4,12 +4,28 @@
 
 ## First
 
-1. **TB9, a wrong result that nothing lists.** A batch's declined item is judged anew in a retry, if its step later filled that slot. The cure needs an answer for each member in `ClaimAll`, and in the three SDKs.
-2. **TC1, a backlog that never drains.** After [a provider's outage](provider-outage.md) the retries of shed steps keep the nodes saturated. No audit of those runs has ended, so it is not shown that they lose nothing. It has no expected failure yet.
-3. [The exhaustive check](exhaustive-check.md) has no accounts, groups, `replaces` or `of`. TB2, TB6 and TB9 were all there. Add those calls before fixing more of the retry rules.
-4. MO7: a stored task whose name is not in NFC can gain a twin.
-5. A step that failed at level 6 has no record of its refusals, so its retry at level 7 may be granted them, as on 0.8.0. So may a refusal after 1,100 booked calls.
-6. A general guard for `reconcile`. A line that it cannot place leaves no trace in its task, so only the exit code keeps an operator from releasing a retry that repeats the call.
+1. **No outside record has checked the new replication.** Commits without the leader's disk, the lasting witness, full disks and seats have the simulator, and their authors' runs. They need a record under load, with power cuts and old disks.
+   One restart on a full disk logged "lacks entries that it once acknowledged", with a clean audit. That looks like a false alarm, and was not traced.
+2. **No tester has tried** the fixes of TD1, TD4, TD5, TD14, TD17, TD18, MO7 and RW2 to RW5, or PROVIDER_DOWN. Their SDK tests, and those of MO7 and RW5, were mostly not seen to fail first. TD15 and TD16 were not run again on real nodes.
+3. [RW4](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md) leaves four cases in which the retry of a step from level 6, or with a full book, makes a call that its first attempt did not.
+4. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores.
+5. The wait after a rack's loss. [The write's path](write-path.md) ends with where to begin: the second in which the retries arrive, and then the CPU of each message.
+
+## Speed, scale and failures
+
+| Subject | Where it stands | What to try first |
+| --- | --- | --- |
+| [Thirty nodes](where-the-time-goes.md) | One cluster of 30 carries 62 to 65% of what ten of 3 do, for a goal of 80%. | Packets to and from clients. Renewals are about as many calls as writes. |
+| [300 nodes](where-the-time-goes.md) | Two runs, on hosts too unlike to compare. At 160,000 effects a second the queue is in the network, and nothing is shed. | Old and new in turn on the same machines. One starved node's handshakes also prolong leases everywhere. |
+| Growth from 3 nodes to 30 | It needs `--partitions 30`, which costs three nodes 40% of their p99 after a loss. | Several partitions in one group. |
+| [Sick nodes](sick-nodes.md) | Met on nodes of one core at 2,000 effects a second, and missed on the fleet at its peak. In a surge a starved node still fences a few healthy attempts (RD1). | That page's last table. |
+| [A provider's outage](provider-outage.md) | It drains, with clean audits. A bystander's worst p99 is about three times its calm one, and at 4,000 effects a second the script exited with 1. | A quiet host, and a million waiting steps. |
+| [A surge](surge.md) | The script exits with 1: a few seconds are just over 100 ms. | That page's last table. |
+| Full disks and the witness | Not run on the fleet at its peak. The chart has no volume for a witness. In a shortage, the retry of a task that has left memory counts as new. | |
+| [The SDKs](client-speed.md) | Python makes 1,600 steps a second, for 2,500. TypeScript makes 4,400 on 0.8.0's nodes, but **2,800 with eager rounds,** for 5,000. | Fewer answers may share a message. One change for that was timed only on a busy host. |
+| A pipelined Commit | Built in 21646466, and taken out. | Explain its p99 over a whole run, and have the simulator's agents use it. |
+| A lookup's `read` is not awaited | Of 120 workers that were killed just after it, one left a claim to a person, where none had. | |
+| A silent address among several of one name | By the code, it costs a new client 250 ms in TypeScript and 3 s in Python. | |
 
 ## Checks of 0.9.0
 
@@ -22,15 +38,14 @@
 | 1,000 generated trips, seed 968286 | 784a48d1 | All hold. 53% of the faulty ones were listed or refused, and none of the mildly faulty. |
 | `test/promises` with 48 tasks at once, on one node | 4865a1e3 | No violation in 927,191 events. The million events before it found LN4 and LN5. |
 | The fleet through a rack loss | b434714c | A clean audit |
-| The expected failures of the known issues | | Not run since the cures. Some scripts may need the upgrade steps. |
+| The expected failures of the known issues | 779eb11f | 28 of 29 fail for their stated reasons. VC9, which depends on load, passed once. |
 
 A tester retried about 1,100 tasks of real 0.8.0 nodes during and after a roll. Of some 500 that were judged, 42 differed from a run with no failure, unlisted.
 The 12 that were read look like 0.8.0's own faults in retries. No run on 0.8.0 alone was made, so it is not shown that the roll adds none.
 
 ## Least tested in 0.9.0
 
-- The fixes of the testers' finds, TA1 to TA6 and TB1 to TB8, were not tried by a second tester.
-- The testers only read the code of `needs_token`, pending checks, the default deadline, the cancel key and `cancel_effect`. They did not try the OpenAI, Pydantic or Vercel adapters, or a real Temporal server.
+- No tester has tried the default deadline, the MCP proxy's new rules beside node faults, sub-agents or streaming in Python.
 - These tests were not seen to fail first: those of the refusals of unstated money, MO1, MO2, MO3, K713, AD3, AD6, A709 and A717, and most tests of the new options, which 0.8.0 lacks.
 - Most scripts in `test/finds` were written for 0.8.0, and were not upgraded. Expect a refusal for want of a `request`, a purpose or a currency.
 - The Python extras allow temporalio 1.38 and pydantic-ai 2.85, on which the adapters' own tests were not run again.
@@ -42,14 +57,11 @@ The 12 that were read look like 0.8.0's own faults in retries. No run on 0.8.0 a
 
 ## Leads
 
-These may lose money or a booking:
-
-- The model's seed 14896: a replacement of a disputed room begins its cancellation, and is CONFLICT when it is judged again. One scenario did not show it.
-- When an attempt's end voids an unread replacement, the budget seems to drop the dearer share. One scenario did not show it.
-- Two plain Python functions with one name, slot and arguments pass for each other if the retry runs in another process ([stated requests](stated-requests.md)).
-
 These are safe:
 
+- A guarded call that fails, with a dearer fallback in its slot that has no guard, is STALE and asks again for ever.
+- After a rollback, a retry with the newest approval is STALE for a call that was approved and made.
+- `is_pause` is false for the pause of a local activity.
 - An unstated rollback that undoes everything is told of its old decline in every retry. It is not listed, since nothing stands.
 - A stated rollback that stops halfway leaves a later item DRIFT, unless that has `in_loop`.
 - A step that goes on after a declined charge, and books something else, has its retry's refund DRIFT.
@@ -82,14 +94,10 @@ None of these has an expected failure.
 
 | Subject | Where it stands | What to try first |
 | --- | --- | --- |
-| [The wait after a rack loss](marks.md) | 40 ms (36 to 149), for a goal of 30. In calm it is 21, for 15. | Seconds with no collection already have 26 to 35 ms, so cut a write's CPU. Find why three runs had a worse calm p99 after the marks were shortened. |
 | [The batched peak](batched-peak.md) | Level with 0.6.0: 0.86 of Valkey's for a goal of 1.5, and 11% of the bare ledger's for 18%. | Two shards on two cores. |
 | [200,000 live attempts](live-attempts.md) | The p99 at 29,600 effects a second is 642 ms, for a goal of 100. | Spread the generator out, and trace the collections. |
-| [The SDKs](client-speed.md) | See [the figures](../docs/performance.md#the-sdks). A lone caller waits 2 to 6 times its floor, for 1.5. | Python's collector, and wake-ups between threads. |
 | [Upkeep](pacing.md#the-present-pacer-at-full-size) | On a busy host, a backup made 41 MB/s for a goal of 60, and a rebuild 119 for 150. Retention gave 2.3 times the calm p99. | Run `bench/old-store/run.sh` on a quiet host. |
 | [100 million tasks](large-store.md#the-second-run) | Three peaks kept 66 to 104% of a new store's, and one just after a kill 53%. | Read the names sooner. |
-| [More nodes](more-nodes.md) | 30 machines had a p99 of 293 ms for a limit of 120. On one machine, twelve nodes had 54 ms at twice the rate of three. | A real network, and a disk for each node. |
-| [300 nodes](more-nodes.md) | On 21 shared cores, 57 effects a second fitted and 150 did not. A restart of all at once, which dials every pair, is untried. | Fewer wake-ups in an idle node. |
 | [300 partitions](partitions.md) | 63 to 83% of the peak of 12, for 85% | Raft's cost for each entry. |
 | [One card at the peak](accounts.md) | The p99 is 48 ms against 23 without accounts, and 87 against 25 after a rack loss. One earlier run's 569 is not explained. | Fewer passes in an ask's trip. |
 | [Feed and index](feed.md) | The fleet's p99 is 14 to 27% higher with them, for a goal of 10%. The cause is not traced. | Store a checkpoint's batches as one record. |
