@@ -31,7 +31,6 @@ What exceeds a bearable share adds to a sum, and each better sample takes some o
 - **The node ends its clients' streams.** That needs no new field: a client goes on through its other connections, and learns the new leaders from their answers. In the two runs in which I counted, no write went through the sick node afterwards.
   The Go SDK no longer prefers such a node when it dials again.
 - **Leaderships return one at a time,** over about 4 s, and twice as slowly after a sickness. Half the evidence is then proof.
-- **A near link sends a lost packet again after 20 ms,** where Linux allows it.
 
 The disk needed no detector. Leaders now [commit without it](without-the-leaders-disk.md).
 
@@ -39,6 +38,7 @@ The disk needed no detector. Leaders now [commit without it](without-the-leaders
 
 Three nodes of one core carry 2,000 effects a second from 300 workers, over TLS, on disks in memory. One node is sick for 30 s. Figures are new work's p99 in ms, in three runs of commit 29f28170.
 The figures of 0.8.0 are from an earlier day, and were not taken in turn with these. Every audit was clean, and no healthy attempt was fenced.
+That build, which the fleet's runs below used too, sent lost packets again after 20 ms, and this release does not. Without that, single runs on a noisier host gave 47 at a loss of 2% and 261 at 10%, of which the first two seconds were nearly all.
 
 | One node | 0.8.0 | The whole 30 s | The first second | The median second from 3 s on | Leaders moved |
 | --- | --: | --- | --- | --- | --- |
@@ -73,11 +73,13 @@ came to 19, 19 and 31 s, and those of the other 97 machines to at most 5.1. The 
 
 | At a loss of 10% and 2,000 effects/s | Found after, s | p99 of the first second | p99 of 30 s |
 | --- | --- | --- | --- |
-| The system's timeout | 1.2 | 1,090 | 261 |
+| **The system's timeout** | 1.2 | 1,090 | 261 |
 | 20 ms, once a link has lost a packet | 0.8, 0.8 | 815, 1,081 | 56, 43 |
-| **20 ms from the start** | 0.4, 0.4 | 291, 281 | 29, 29 |
+| 20 ms from the start | 0.4, 0.4 | 291, 281 | 29, 29 |
 
-Both are in commit 2b036d12. The option is not set for clients' connections: a client delays its acknowledgements by 40 ms, so most answers would be sent twice.
+Both are in commit 2b036d12. The last row was merged as 1662595f, and then taken back. On [300 nodes with busy hosts](where-the-time-goes.md), where a round trip's p99 was 60 ms, a machine sent 282 segments a second again,
+against 0.1 in the quieter run before. A stall of 4 s began with three verdicts of `packet_loss`. The link between these is not proven. But a packet that is only late counts as lost until the peer reports the duplicate,
+and a spell of lateness can give proof sooner than that. I had tried the option only on one machine. The second row touches no clean link, and is the one to try next on noisy hosts.
 
 **That any healthy peer will do as a successor.** When only one link was working at that moment, all four leaderships went to one peer, which then had a p99 of 70 to 100 ms. The next in turn now asks for its place, as after a failover.
 
@@ -97,7 +99,8 @@ The floor is the calm cluster, with two nodes leading in place of three.
 
 | Distance to it | Cause | What might close it |
 | --- | --- | --- |
-| One second with a p99 of 115 to 290 ms | 0.4 to 0.7 s to gather proof, and up to 0.35 s until the streams end | Less proof would move leaders for single bursts. The front door could be woken, in place of its look every 250 ms. |
+| At a loss of 10%, two seconds with a p99 of 600 to 1,100 ms | The links stand in TCP's timeouts. | A shorter timeout, on a link that has lost packets |
+| Otherwise, one second with a p99 of 115 to 240 ms | 0.4 to 0.7 s to gather proof, and up to 0.35 s until the streams end | Less proof would move leaders for single bursts. The front door could be woken, in place of its look every 250 ms. |
 | Under a quota, two more seconds of 60 to 80 ms | Not traced. They end when the node sends its clients away a second time, so some have probably dialled it again for leaders that they still remembered. | An SDK could forget a node's leaderships when that node ends its stream. |
 | Three busy loops on the node's core: 93 ms, with no verdict | The loop was late for 15% to 22% of the time at 3,000 effects a second, and less at 2,000. | The bearable share has since fallen from 15% to 10%. That case was not run again. |
 | A starved machine beside a dead node, or among starved neighbours | Every commit needs it, wherever the leader is. | Move its replicas. |

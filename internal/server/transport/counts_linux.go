@@ -21,13 +21,3 @@ func countTCP(conn net.Conn) (counts tcpCounts) {
 	})
 	return counts
 }
-
-// resendSooner lowers a connection's least wait before it sends a lost packet again, which is otherwise 200 ms.
-func resendSooner(conn net.Conn, after time.Duration) {
-	if raw, err := conn.(syscall.Conn).SyscallConn(); err == nil {
-		// Before Linux 6.15 this fails, and lost packets only cost more time.
-		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(after.Microseconds()))
-		})
-	}
-}

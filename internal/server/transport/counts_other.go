@@ -2,11 +2,6 @@
 
 package transport
 
-import (
-	"net"
-	"time"
-)
+import "net"
 
 func countTCP(net.Conn) tcpCounts { return tcpCounts{} }
-
-func resendSooner(net.Conn, time.Duration) {}

@@ -14,9 +14,6 @@ const (
 	SentEvery = 50 * time.Millisecond
 	// A connection to a near peer that has sent nothing since its last reading is left out of this many.
 	idleReadings = 9
-	// With the system's 200 ms, a link that loses a tenth of its packets stands still. It would then carry neither
-	// the evidence of that, nor a hand-over.
-	resendNearAfter = 20 * time.Millisecond
 )
 
 // tcpCounts is what the system has counted on a connection. It is all zero where the system does not say.
@@ -35,9 +32,6 @@ type meter struct {
 // meter returns a function that must be called when the connection has ended.
 func (t *Transport) meter(addr string, conn net.Conn) (end func()) {
 	m := &meter{conn: conn, last: t.limits.count(conn)}
-	if m.last.leastRoundTrip < t.limits.far {
-		resendSooner(conn, resendNearAfter)
-	}
 	t.metering.Do(func() { go t.readMeters() })
 	t.mu.Lock()
 	defer t.mu.Unlock()
