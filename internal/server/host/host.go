@@ -18,7 +18,6 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/room"
-	"intentledger/internal/server/seat"
 	"intentledger/internal/server/socket"
 	"intentledger/internal/server/tally"
 	"intentledger/internal/server/transport"
@@ -67,8 +66,6 @@ type Host struct {
 	room         *room.Keeper
 	clients      []*socket.Set     // One for each shard.
 	sleepers     []*socket.Sleeper // One for each loop.
-	logSleeper   *socket.Sleeper
-	seats        *seat.Plan // Nil unless the node has one shard.
 	directory    atomic.Pointer[wire.Directory]
 	forwardLimit atomic.Pointer[node.AdmitForward]
 	distrust     atomic.Pointer[func() bool]
@@ -123,23 +120,9 @@ func Start(c Config) (*Host, error) {
 	return h, nil
 }
 
-// SpareProcessors is how many Go should have beyond the cores. The log's lane keeps one while it waits for the disk.
-func (h *Host) SpareProcessors() int {
-	if h.seats != nil {
-		return seat.SpareProcessors
-	}
-	return 1
-}
-
-func (h *Host) openSockets() (err error) {
-	if h.config.Shards == 1 {
-		h.seats = seat.NewPlan()
-	}
-	if h.logSleeper, err = socket.NewSleeper(); err != nil {
-		return err
-	}
+func (h *Host) openSockets() error {
 	for range h.config.Shards {
-		set, err := socket.NewSet(socket.Pace{Gather: clientsGatherFor, Seat: h.seats.Seat(seat.Door)})
+		set, err := socket.NewSet(socket.Pace{Gather: clientsGatherFor})
 		if err != nil {
 			return err
 		}
@@ -156,9 +139,6 @@ func (h *Host) openSockets() (err error) {
 }
 
 func (h *Host) closeSockets() {
-	if h.logSleeper != nil {
-		h.logSleeper.Close()
-	}
 	for _, set := range h.clients {
 		set.Close()
 	}

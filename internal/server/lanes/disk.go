@@ -1,15 +1,13 @@
 // Package lanes lets a node's loops share its disk.
 //
 // One write to the log is out at a time, and all that any loop stages meanwhile shares the next.
-// Whichever loop finds the log idle starts that write, so a busy loop holds up no other's. The lane
-// starts it if something is staged when the last one ends, so that it waits for no loop's pass.
+// Whichever loop finds the log idle starts that write, so a busy loop holds up no other's.
 package lanes
 
 import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"intentledger/internal/server/loop"
 	"intentledger/internal/server/storage"
@@ -52,19 +50,8 @@ func (d *Disk) Compact() {
 	d.Log.Compact(func(group uint32) uint64 { return d.dispensable[group] })
 }
 
-// seal returns nil if a write is out, or nothing is staged.
-func (d *Disk) seal() *storage.Write {
-	d.sealing.Lock()
-	defer d.sealing.Unlock()
-	if d.Writing() || !d.Log.Staged() {
-		return nil
-	}
-	d.writing.Store(true)
-	return d.Log.Seal()
-}
-
 // write runs on the log's lane.
-func (d *Disk) write(w *storage.Write, starter *User, began time.Duration) error {
+func (d *Disk) write(w *storage.Write, starter *User) error {
 	if err := w.Run(); err != nil {
 		return err
 	}
@@ -75,9 +62,6 @@ func (d *Disk) write(w *storage.Write, starter *User, began time.Duration) error
 			u.env.Post(func() {})
 		}
 	}
-	if starter.env.Busy() <= loop.Full {
-		starter.startWrite(began)
-	}
 	return nil
 }
 
@@ -87,7 +71,6 @@ type User struct {
 	env   loop.Env
 	clock *loop.Clock
 
-	wroteAt time.Duration // When it saw its last write end.
 	waiting []syncWaiter
 	waits   atomic.Bool // The loop must be woken by the end of a write.
 }
@@ -128,21 +111,17 @@ func (u *User) RunSynced() {
 
 // WriteLog starts a write of all that is staged, unless one is out.
 func (u *User) WriteLog() {
-	if !u.Writing() {
-		u.startWrite(u.clock.Now)
-	}
-}
-
-// startWrite may run on the lane. A write is timed from began, or from the end of this loop's last one if that is later.
-func (u *User) startWrite(began time.Duration) {
-	w := u.seal()
-	if w == nil {
+	if u.Writing() {
 		return
 	}
-	u.env.Run(loop.LogLane, func() error { return u.write(w, u, began) }, func() {
-		u.times.add(u.clock.Now - max(began, u.wroteAt))
-		u.wroteAt = u.clock.Now
-	})
+	u.sealing.Lock()
+	defer u.sealing.Unlock()
+	if u.Writing() || !u.Log.Staged() {
+		return
+	}
+	u.writing.Store(true)
+	w, began := u.Log.Seal(), u.clock.Now
+	u.env.Run(loop.LogLane, func() error { return u.write(w, u) }, func() { u.times.add(u.clock.Now - began) })
 }
 
 // Work runs work on the state's lane, and then done on the loop.

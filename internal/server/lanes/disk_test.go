@@ -16,13 +16,12 @@ type testLoop struct {
 	t     *testing.T
 	jobs  []func()
 	woken bool
-	busy  float64
 }
 
 func (l *testLoop) Post(func())          { l.woken = true }
 func (l *testLoop) Spent() time.Duration { return 0 }
 
-func (l *testLoop) Busy() float64 { return l.busy }
+func (l *testLoop) Busy() float64 { return 0 }
 
 func (l *testLoop) Run(_ loop.Lane, work func() error, done func()) {
 	l.jobs = append(l.jobs, func() {
@@ -93,35 +92,12 @@ func TestWhatIsStagedDuringAWriteWaitsForTheNext(t *testing.T) {
 	if !slices.Equal(order, []string{"first"}) {
 		t.Fatalf("after one write: %v", order)
 	}
-	a.finishJob() // The lane has started it, with no pass of either loop.
+	b.WriteLog()
+	b.finishJob()
 	a.RunSynced()
 	a.AfterSync(func() { order = append(order, "at once") })
 	if !slices.Equal(order, []string{"first", "second", "at once"}) {
 		t.Fatalf("after two: %v", order)
-	}
-}
-
-func TestAFullLoopStartsItsNextWriteItself(t *testing.T) {
-	a, _ := twoLoops(t)
-	a.busy = 1
-	a.stage(1)
-	a.WriteLog()
-	a.stage(1)
-	if a.finishJob(); a.Writing() {
-		t.Fatal("the lane has started a write")
-	}
-}
-
-func TestAWriteThatTheLaneStartsIsTimedFromTheEndOfTheLast(t *testing.T) {
-	a, _ := twoLoops(t)
-	a.stage(1)
-	a.WriteLog()
-	for range 3 {
-		a.stage(1)
-		a.clock.Now += time.Millisecond
-		if a.finishJob(); a.LatestWriteTime() != time.Millisecond {
-			t.Fatalf("a write of 1 ms is said to take %v", a.LatestWriteTime())
-		}
 	}
 }
 

@@ -9,9 +9,6 @@ import "time"
 // TickEvery is the longest that may pass between two passes of a loop.
 const TickEvery = 10 * time.Millisecond
 
-// A loop that is busier than Full has no time to spare. Its node then saves CPU rather than waits.
-const Full = 0.85
-
 // Lane is a queue of slow work, done beside the loops. All the loops of a node share its lanes.
 type Lane int
 
@@ -27,12 +24,12 @@ const (
 
 // Env is the world, as one loop sees it.
 type Env interface {
-	// Run does work on a lane, and then calls done on this loop. An error ends the node. A lane may call it too.
+	// Run does work on a lane, and then calls done on this loop. An error ends the node.
 	Run(lane Lane, work func() error, done func())
 	// Post has this loop call f, after all that was posted before. Any goroutine may call it.
 	Post(f func())
 	// Spent is how long the current pass has taken so far.
 	Spent() time.Duration
-	// Busy is how much of its time the loop has lately needed, from 0 to 1. Any goroutine may call it.
+	// Busy is how much of its time the loop has lately needed, from 0 to 1.
 	Busy() float64
 }

@@ -10,7 +10,7 @@ func TestOneLookAtTheHeapBringsOneCollectionAndLeavesTheSettings(t *testing.T) {
 	const percent = 100_000
 	defer debug.SetGCPercent(debug.SetGCPercent(percent))
 	processors := runtime.GOMAXPROCS(0)
-	AddSpareProcessors(1)
+	AddSpareProcessor()
 	defer runtime.GOMAXPROCS(processors)
 	processors++
 	runtime.GC()
