@@ -14,9 +14,13 @@ type witnesses struct {
 	lasting map[*memdisk.Disk]*memdisk.Lasting
 	// forgetsWitness is the chance that an operator starts a node without it.
 	forgetsWitness float64
+	// outdated has the disks that were old, and were mended in a start that lacked their witness.
+	outdated map[*memdisk.Disk]bool
 }
 
-func (w *world) useWitnesses() { w.lasting = map[*memdisk.Disk]*memdisk.Lasting{} }
+func (w *world) useWitnesses() {
+	w.lasting, w.outdated = map[*memdisk.Disk]*memdisk.Lasting{}, map[*memdisk.Disk]bool{}
+}
 
 func (w *world) shapeForWitnesses() {
 	w.useWitnesses()
@@ -39,5 +43,14 @@ func (m *machine) attachWitness() {
 	if m.disk.UseLasting(w.lasting[m.disk]); w.chance(w.forgetsWitness) {
 		w.tracef(m, "lacks its witness")
 		m.disk.UseLasting(nil)
+		w.outdated[m.disk] = w.outdated[m.disk] || m.suspect
+	}
+}
+
+// heedOutdatedWitness is for a witness that comes back, and still tells of the writes that its disk once lost. Its node must
+// take that for a new loss. Beside one disk that is really old, that holds a partition, and the operator is told to release it.
+func (w *world) heedOutdatedWitness(p *process) {
+	if w.outdated[p.machine.disk] && !p.suspect && p.store.Log.Contradicted() {
+		w.releaseHolds()
 	}
 }
