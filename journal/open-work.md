@@ -4,7 +4,7 @@
 
 ## First
 
-1. **No outside record has checked the new replication.** Commits without the leader's disk, the lasting witness, full disks and seats have the simulator, and their authors' runs. They need a record under load, with power cuts and old disks.
+1. **No outside record has checked the new replication.** Commits without the leader's disk, the lasting witness, and full disks have the simulator, and their authors' runs. They need a record under load, with power cuts and old disks.
    One restart on a full disk logged "lacks entries that it once acknowledged", with a clean audit. That looks like a false alarm, and was not traced.
 2. **No tester has tried** the fixes of TD1, TD4, TD5, TD14, TD17, TD18, MO7 and RW2 to RW5, or PROVIDER_DOWN. Their SDK tests, and those of MO7 and RW5, were mostly not seen to fail first. TD15 and TD16 were not run again on real nodes.
 3. [RW4](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md) leaves four cases in which the retry of a step from level 6, or with a full book, makes a call that its first attempt did not.
@@ -18,7 +18,7 @@
 | [Thirty nodes](where-the-time-goes.md) | One cluster of 30 carries 62 to 65% of what ten of 3 do, for a goal of 80%. | Packets to and from clients. Renewals are about as many calls as writes. |
 | [300 nodes](where-the-time-goes.md) | Two runs, on hosts too unlike to compare. At 160,000 effects a second the queue is in the network, and nothing is shed. | Old and new in turn on the same machines. One starved node's handshakes also prolong leases everywhere. |
 | Growth from 3 nodes to 30 | It needs `--partitions 30`, which costs three nodes 40% of their p99 after a loss. | Several partitions in one group. |
-| [Sick nodes](sick-nodes.md) | Met on nodes of one core at 2,000 effects a second, and missed on the fleet at its peak. In a surge a starved node still fences a few healthy attempts (RD1). | That page's last table. |
+| [Sick nodes](sick-nodes.md) | Met on nodes of one core at 2,000 effects a second, and missed on the fleet at its peak. Those runs had a shorter TCP timeout, which was then taken out, so the rows of packet loss must be run again. In a surge a starved node still fences a few healthy attempts (RD1). | That page's last table. |
 | [A provider's outage](provider-outage.md) | It drains, with clean audits. A bystander's worst p99 is about three times its calm one, and at 4,000 effects a second the script exited with 1. | A quiet host, and a million waiting steps. |
 | [A surge](surge.md) | The script exits with 1: a few seconds are just over 100 ms. | That page's last table. |
 | Full disks and the witness | Not run on the fleet at its peak. The chart has no volume for a witness. In a shortage, the retry of a task that has left memory counts as new. | |

@@ -7,6 +7,6 @@ A second node's disk was really old just then, so the group took most of its dis
 
 **Cause.** The hold is right: the node cannot tell that loss from a new one. But the simulator had no operator who read its warning.
 
-**Fix.** One releases holds once such a witness has contradicted a sound disk. A hold in any other case still fails its seed. The server is unchanged.
+**Fix.** One releases holds once such a witness has contradicted a sound disk. Any later hold of that run is released too, as after the other operators. In every other seed a needless hold still fails. A model that did not write the change has read it. The server is unchanged.
 
 **Test.** That seed, in the commit "Describe seats and eager rounds", fails without this change and passes with it. Later commits give it another schedule.

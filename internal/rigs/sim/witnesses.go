@@ -50,7 +50,7 @@ func (m *machine) attachWitness() {
 // heedOutdatedWitness is for a witness that comes back, and still tells of the writes that its disk once lost. Its node must
 // take that for a new loss. Beside one disk that is really old, that holds a partition, and the operator is told to release it.
 func (w *world) heedOutdatedWitness(p *process) {
-	if w.outdated[p.machine.disk] && !p.suspect && p.store.Log.Contradicted() {
+	if w.outdated[p.disk] && !p.suspect && p.store.Log.Contradicted() {
 		w.releaseHolds()
 	}
 }
