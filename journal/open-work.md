@@ -7,6 +7,7 @@
 1. **No outside record has checked the new replication.** Commits without the leader's disk, the lasting witness, and full disks have the simulator, and their authors' runs. They need a record under load, with power cuts and old disks.
    One restart on a full disk logged "lacks entries that it once acknowledged", with a clean audit. That looks like a false alarm, and was not traced.
 2. **No tester has tried** the fixes of TD1, TD4, TD5, TD14, TD17, TD18, MO7 and RW2 to RW5, or PROVIDER_DOWN. Their SDK tests, and those of MO7 and RW5, were mostly not seen to fail first. TD15 and TD16 were not run again on real nodes.
+   Nobody else has read the changes to `wayfarer` on which the scripts of failures now run: it waits as PROVIDER_DOWN says, and keeps more room for garbage.
 3. [RW4](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md) leaves four cases in which the retry of a step from level 6, or with a full book, makes a call that its first attempt did not.
 4. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores.
 5. The wait after a rack's loss. [The write's path](write-path.md) ends with where to begin: the second in which the retries arrive, and then the CPU of each message.
@@ -18,11 +19,12 @@
 | [Thirty nodes](where-the-time-goes.md) | One cluster of 30 carries 62 to 65% of what ten of 3 do, for a goal of 80%. | Packets to and from clients. Renewals are about as many calls as writes. |
 | [300 nodes](where-the-time-goes.md) | Two runs, on hosts too unlike to compare. At 160,000 effects a second the queue is in the network, and nothing is shed. | Old and new in turn on the same machines. One starved node's handshakes also prolong leases everywhere. |
 | Growth from 3 nodes to 30 | It needs `--partitions 30`, which costs three nodes 40% of their p99 after a loss. | Several partitions in one group. |
-| [Sick nodes](sick-nodes.md) | Met on nodes of one core at 2,000 effects a second, and missed on the fleet at its peak. Those runs had a shorter TCP timeout, which was then taken out, so the rows of packet loss must be run again. In a surge a starved node still fences a few healthy attempts (RD1). | That page's last table. |
+| [Sick nodes](sick-nodes.md) | Met on nodes of one core at 2,000 effects a second, and missed on the fleet at its peak. Those runs had a shorter TCP timeout, which was then taken out, so the rows of packet loss must be run again. One run at a loss of 10% fails without it. In a surge a starved node still fences a few healthy attempts (RD1). | That page's last table. |
 | [A provider's outage](provider-outage.md) | It drains, with clean audits. A bystander's worst p99 is about three times its calm one, and at 4,000 effects a second the script exited with 1. | A quiet host, and a million waiting steps. |
 | [A surge](surge.md) | The script exits with 1: a few seconds are just over 100 ms. | That page's last table. |
 | Full disks and the witness | Not run on the fleet at its peak. The chart has no volume for a witness. In a shortage, the retry of a task that has left memory counts as new. | |
 | [The SDKs](client-speed.md) | Python makes 1,600 steps a second, for 2,500. TypeScript makes 4,400 on 0.8.0's nodes, but **2,800 with eager rounds,** for 5,000. | Fewer answers may share a message. One change for that was timed only on a busy host. |
+| Starved hosts | On 30 noisy machines, leaders moved 113 times in five calm minutes. One local run of 30 nodes, whose generators were up to 5 s late, fenced 16,439 attempts. | |
 | A pipelined Commit | Built in 21646466, and taken out. | Explain its p99 over a whole run, and have the simulator's agents use it. |
 | A lookup's `read` is not awaited | Of 120 workers that were killed just after it, one left a claim to a person, where none had. | |
 | A silent address among several of one name | By the code, it costs a new client 250 ms in TypeScript and 3 s in Python. | |

@@ -200,3 +200,11 @@ The 133 Python cases then ran once at 96ecd543, with every `Invalid` logged, to 
 | --- | --- |
 | A refund that comes to the price, less the refunds before it, need not be listed | The old judge was wrong: it took the refund off twice. The new case accepts one exact amount, at which what is paid equals what stands. |
 | A span of any kind but lodging keeps its task | As strict. It excuses a task that stays, and now fails one that is erased. |
+
+## The tests of commits without the leader's disk
+
+| Change | Verdict |
+| --- | --- |
+| The simulator no longer demands that a leader has synced what is applied | That was the old design, and is still demanded in a move and below level 7. The demand for a synced majority is unchanged. |
+| A leader whose sync hangs | Stricter: no write may wait for it. |
+| A replica's tests ask in two rounds | Weaker in two that were left with one round, after which nothing is vouched for anyway. They now have two. |

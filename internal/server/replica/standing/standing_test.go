@@ -142,9 +142,10 @@ func TestAReportToAnEarlierStartCountsForNothing(t *testing.T) {
 func TestAVoterThatIsOnlyInAPeersLogMustReportToo(t *testing.T) {
 	s := newVoter().start(Unknown)
 	joint := &wire.Config{Index: 12, Plan: 2, Voters: []uint64{1, 2, 4}, Outgoing: founders.Voters}
-	report(s, 2, 12, founders, joint)
-	if report(s, 3, 10, founders) {
-		t.Error("it is vouched for without member 4")
+	for range 2 {
+		if report(s, 2, 12, founders, joint) || report(s, 3, 10, founders) {
+			t.Error("it is vouched for without member 4")
+		}
 	}
 	expectPeers(t, "unreported", s.Unreported(), 4)
 }
@@ -154,9 +155,10 @@ func TestAConfigFromBeforeTheSettledPlanVouchesForNobody(t *testing.T) {
 	o.placement = &wire.Placement{Plan: 2, Settled: 2, Target: []uint64{1, 4, 5}}
 	s := o.start(Unknown)
 	unsettled := &wire.Config{Index: 9, Plan: 2, Voters: founders.Voters}
-	report(s, 2, 10, unsettled)
-	if report(s, 3, 10, unsettled) {
-		t.Error("voters that may have been replaced vouch")
+	for range 2 {
+		if report(s, 2, 10, unsettled) || report(s, 3, 10, unsettled) {
+			t.Error("voters that may have been replaced vouch")
+		}
 	}
 }
 
