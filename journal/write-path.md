@@ -1,5 +1,8 @@
 # The path of a write
 
+**Only eager rounds and the cap on retries were kept.** *Seats*, which pin three threads, and a log that starts its own next write made the median write faster, and the p99 worse.
+They are in fd21c24d, and 887474f1 reverts it.
+
 ## The problem
 
 The fleet's p99 was 30 ms in calm and 58 after a rack's loss, against a floor of 4 and 9. The goals were 10 and 20 ms, or 0.4 of 0.8.0's, and 15,000 effects a second within 50 ms.
@@ -12,11 +15,11 @@ It found that pinning alone gained nothing, that eager rounds with no limits gav
 
 A throwaway build stamped each Commit of the fleet at its client, and at every stage on its leader. Variants took turns by the second within one run, for 4 to 8 s each, with no collections unless they were forced.
 So only figures of one run can be compared. The *quiet* machine is an EPYC virtual machine with Linux 6.18. The *shared* one has newer cores and Linux 7.3, and ran other work on other cores.
-All three nodes used one disk. Workers dialled their leaders early, so few writes were forwarded. The builds, with every variant that lost, are in the commit "Keep the builds that timed a write's stages".
+All three nodes used one disk. Workers dialled their leaders early, so few writes were forwarded. The builds, with every variant that lost, are in 5df504e2.
 
 ## Where the time goes
 
-These are a Commit's mean ms. "Before" is 0.8.0's rounds and threads in the same build.
+These are a Commit's mean ms. "Before" is 0.8.0's rounds and threads in the same build, and "after" has the seats.
 
 | Stage | Quiet, calm: before, after | Quiet, a node down | Shared, calm | Shared, a node down |
 | --- | --- | --- | --- | --- |
@@ -64,8 +67,8 @@ These are a Commit's median ms, in calm and with a node down.
 The prototype had no lane that starts its own writes. A write used to wait for the shard to notice that the last had ended, and then for the lane to wake. The lane and the seats need each other:
 without a seat, the lane waits for a core after each write and each flush. The cap on retries is the prototype's, and **I did not measure it alone.**
 
-Seats are only for a node with one shard and as many processors as cores. So a node under a quota, or with four cores, has 0.8.0's threads. They are left when the shard is saturated, while the collector marks, and when another program shares the shard's core.
-A write still meets an ordinary goroutine in those cases, and in an envelope of over 32 KiB.
+Seats were only for a node with one shard and as many processors as cores. So a node under a quota, or with four cores, had 0.8.0's threads. They were left when the shard is saturated, while the collector marks, and when another program shares the shard's core.
+A write still met an ordinary goroutine in those cases, and in an envelope of over 32 KiB.
 
 ## What lost
 
@@ -98,27 +101,31 @@ Each node was made to collect every second, with one node down. A mark took 60 t
 | That with two, **and the shard counts as full** | 23 | |
 
 A trace showed why seats lose. A seated goroutine that meets a lock loses its processor to a mark worker, and is then queued behind a napping seat for 10 ms. Niceness helps only with locked threads.
-So the seats are left and rounds grow during a mark. I did not take `runtime.GC`, which repeats a collection that has just begun, so the kept pair was not timed as such.
+So the seats were left and rounds grew during a mark. I did not take `runtime.GC`, which repeats a collection that has just begun, so that pair was not timed as such.
 
 ## The result
 
-**The goals are missed.** `bench/fleet.sh` ran 0.8.0 and this build in turn on the quiet machine, whose host then withheld 100 s of CPU, so the runs differ more than the builds do.
-Each run began while the last one drained, on other cores. This build also has the same release's changes to the SDK and to replication. Every audit was clean, and no healthy attempt was fenced.
+**The goals are missed.** These are runs of `bench/fleet.sh` on the quiet machine. Each pair of columns took turns. The generator collected outside the windows in the first pair; the second did not record that.
+Every audit was clean, and no healthy attempt was fenced. All but 0.8.0 also have this release's changes to the SDK and to replication.
 
-| | 0.8.0 | This build | Floor, one run | Goal |
-| --- | --- | --- | --- | --- |
-| Calm median, ms | 12.4, 15.0, 25.7 | 9.2, 15.6, 13.2 | 2.1 | |
-| Calm p99 | 32, 77, 197 | 24, 74, 138 | 4.7 | 10, or 0.4 of 0.8.0's |
-| Median after the loss | 24, 24, 85 | 13, 62, 35 | 2.0 | |
-| p99 after the loss | 96, 89, 449 | 89, 455, 176 | 150; an hour earlier, 6.5 | 20, or 0.4 |
-| µs an effect | 619, 626, 683 | 660, 717, 692 | | |
-| 99% of orphans resolved, s | 9.1, 9.2, 11.7 | 8.6, 13.0, 11.0 | | 10 |
+| | Without seats, 425ea978 | With them, afa886d0 | 0.8.0 | **As kept** | Floor, one run |
+| --- | --- | --- | --- | --- | --- |
+| Calm median, ms | 11.4, 10.6, 10.8 | 9.4, 8.8, 8.9 | 11.5, 11.3, 12.2 | 9.8, 10.6, 10.0 | 1.8 |
+| Calm p99 | 24, 24, 30 | 29, 32, 34 | 25, 24, 26 | 22, 25, 22 | 3.2 |
+| Median after the loss | 18, 20, 17 | 14, 14, 24 | 19, 17, 20 | 18, 18, 18 | 1.8 |
+| p99 after the loss | 72, 82, 62 | 52, 92, 120 | 65, 45, 87 | 76, 56, 56 | 4.0 |
+| µs an effect | 613, 622, 617 | 675, 684, 690 | 597, 584, 602 | 606, 619, 616 | |
 
-So these runs show no gain in the p99 after the loss, and must be repeated on a calm host. I did not run this build at 15,000 effects a second. No earlier variant came near: a Commit's median was 13 ms or more, on 1.8 cores. Nor did I run 884c26b.
+So what is kept takes an eighth off the calm median, and shows no gain after the loss. The first and fourth columns differ only in how pings are timed, so they show the noise.
 
-The other loads ran once each for 12 s, side by side on one disk, without TLS. The first five ran before the last tuning. Cells are the median and p99 in ms.
+**My mistake was to tune the median with the collector off.** The p99 is set by collections and by the retries' rush, and seats spend the CPU that those need. That is a guess: I did not trace their worse p99.
+An earlier turn of seats against 0.8.0, on a host that withheld 100 s of CPU, showed nothing: 89, 455 and 176 ms after the loss, against 96, 89 and 449.
 
-| Load | 0.8.0 | This build |
+I did not run the kept build at 15,000 effects a second. No earlier variant came near: a Commit's median was 13 ms or more, on 1.8 cores. Nor did I run 884c26b.
+
+**The other loads ran only with seats, and not with the kept build.** They ran once each for 12 s, side by side on one disk, without TLS. The first five ran before the last tuning. Cells are the median and p99 in ms.
+
+| Load | 0.8.0 | With seats |
 | --- | --- | --- |
 | Effects of 4 KB, 3,000 a second | 11.5, 21 | 7.2, 14 |
 | 20,000 a second from one client | 20, 38 | 16, 36 |
@@ -137,7 +144,7 @@ The bold figures are worse than 0.8.0's, and too few runs were made to tell that
 
 ## What is left to the floor
 
-These are for the quiet machine, where the floor's write takes 0.6 ms on 0.7 cores a node.
+These are for the quiet machine, where the floor's write takes 0.6 ms on 0.7 cores a node. They were measured with seats. The kept build's write takes about 3.5 ms in calm.
 
 | Part | Now | What stands in the way |
 | --- | --- | --- |
