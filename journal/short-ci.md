@@ -16,3 +16,5 @@ A run took 35 to 43 minutes on 32 cores, in three stages. The goal is 20, with n
 A bug is planted by giving its function a second body, so an edit must lie inside a function. One bug added a field, and now keeps that in a map.
 
 My first runner gave each hunt four cores. Most bugs fail one of the first 50 seeds, but two needed about 3,000, and held up the stage for minutes. A hunt now takes every core after 200 seeds.
+
+A whole run now takes about 20 minutes: 1,190 s with most of the Go cache emptied, of which the first stage had 700. The cores are still about 75% busy in the first three minutes of the second.

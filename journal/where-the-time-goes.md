@@ -270,7 +270,7 @@ A Commit took 15.6 ms on average at its first node, where it had taken 7.4. A ro
 | TCP segments that a machine sent again, a second, in calm | 0.1 | **282** |
 | Elections in the first 90 s | 282 | 341 |
 
-The segments that were sent again are probably needless: nodes now resend after 20 ms, and over 1% of these round trips took longer than that. They may also explain those verdicts of packet loss. No run has separated this.
+The segments that were sent again are probably needless: nodes now resend after 20 ms, and over 1% of these round trips took longer than that. They may also explain those verdicts of packet loss. No run has separated this, and the shorter timeout has since been taken out.
 
 ### Past the brief, again
 
