@@ -85,7 +85,7 @@ The generator had to change too: it retries a refused step after the time given,
 
 ## Results
 
-Each is one run of the unchanged script, on six cores of a host that eight people shared. In all of them the backlog drained and the audit was clean.
+Each is one run of the unchanged script, on six cores of a host that other builds and tests shared. In all of them the backlog drained and the audit was clean.
 
 | Build | Effects a second; outage | Most claims in doubt; live attempts | Drained in | A bystander's p99: before; worst 30 s | Exit |
 | --- | --- | --: | --: | --: | --: |

@@ -14,7 +14,7 @@ It also charged by bytes, and knew nothing of what a call brings along:
 
 Earlier prototypes had paced retries at a fixed rate. That took the p99 after the loss from 91 to 65 ms, and made orphans 1.3 to 8 s later.
 
-Every figure below is a single run on a machine of 32 cores that eight people's builds shared, at a load of 60 to 170. It was about 2.5 times
+Every figure below is a single run on a machine of 32 cores that other builds shared, at a load of 60 to 170. It was about 2.5 times
 slower than when quiet, and its disk was worse. Trust the counts and the large differences.
 
 ## Pulling

@@ -5,7 +5,7 @@
 A model tester offered three nodes of one core three times their capacity for 15 s. On 0.8.0, new work's p99 was 33 s, and over 100 ms until 40 s after the surge.
 Its guess was that shed tasks' later steps outrank new tasks. There were three causes, and each showed only once the one before had gone.
 
-The runs below are single ones of that tester's `overload.py`, on a host that eight people's builds shared. Its calm p99 was 25 to 55 ms, and its capacity about 11,000 effects a second.
+The runs below are single ones of that tester's `overload.py`, on a host that other builds shared. Its calm p99 was 25 to 55 ms, and its capacity about 11,000 effects a second.
 
 | Cause | Change | Steps a second, 20 to 60 s after the surge (fresh: 2,000) | Fresh p99 then |
 | --- | --- | --: | --: |
