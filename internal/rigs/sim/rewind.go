@@ -139,10 +139,15 @@ func (r *rewind) resume(stopped ...string) {
 		}
 		begin := &v1.BeginRequest{Task: task, Step: "s", AttemptId: r.unique("a"), LeaseMs: uint32(time.Hour.Milliseconds())}
 		r.demand(healWithin, func() string {
-			r.try(r.anyServer(), releaseCommand(stopped...), patience)
+			released := r.try(r.anyServer(), releaseCommand(stopped...), patience).GetReleaseHold().GetPartitions()
 			reply := r.try(r.anyServer(), r.command(begin), patience)
 			if reply.GetResult().GetBegin() != nil {
 				return ""
+			}
+			// A late replica may bring a further hold, which fences the attempt of an earlier try.
+			if slices.Contains(released, group) && reply.GetResult().GetError().GetRefusal().GetReason() == v1.Reason_REASON_FENCED {
+				begin = begin.CloneVT()
+				begin.AttemptId = r.unique("a")
 			}
 			return sprintf("after the release, a Begin is answered %v", reply)
 		})
