@@ -12,6 +12,8 @@
 4. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores.
 5. The wait after a rack's loss. [The write's path](write-path.md) ends with where to begin: the second in which the retries arrive, and then the CPU of each message.
 
+`.ci/sweeps` has not run on the present rules: neither the exhaustive check's finish line, nor the cases and trips. Of the cases, `one_disk_stalls` and `new_setting_misses_far_nodes` last failed, on overloaded cores.
+
 ## Speed, scale and failures
 
 | Subject | Where it stands | What to try first |

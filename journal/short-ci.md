@@ -17,4 +17,4 @@ A bug is planted by giving its function a second body, so an edit must lie insid
 
 My first runner gave each hunt four cores. Most bugs fail one of the first 50 seeds, but two needed about 3,000, and held up the stage for minutes. A hunt now takes every core after 200 seeds.
 
-A whole run now takes about 20 minutes: 1,190 s with most of the Go cache emptied, of which the first stage had 700. The cores are still about 75% busy in the first three minutes of the second.
+Three whole runs took 1,200, 1,190 and 1,470 s, with a partly warm Go cache. So the goal is not met reliably. The first stage had 540 to 860 s of that, and the first two runs' simulators stopped early. The cores are still about 75% busy in the first three minutes of the second.

@@ -138,6 +138,7 @@ func (r *rewind) resume(stopped ...string) {
 			task = r.unique("t")
 		}
 		begin := &v1.BeginRequest{Task: task, Step: "s", AttemptId: r.unique("a"), LeaseMs: uint32(time.Hour.Milliseconds())}
+		sentBefore := false
 		r.demand(healWithin, func() string {
 			released := r.try(r.anyServer(), releaseCommand(stopped...), patience).GetReleaseHold().GetPartitions()
 			reply := r.try(r.anyServer(), r.command(begin), patience)
@@ -145,7 +146,9 @@ func (r *rewind) resume(stopped ...string) {
 				return ""
 			}
 			// A late replica may bring a further hold, which fences the attempt of an earlier try.
-			if slices.Contains(released, group) && reply.GetResult().GetError().GetRefusal().GetReason() == v1.Reason_REASON_FENCED {
+			isFenced := reply.GetResult().GetError().GetRefusal().GetReason() == v1.Reason_REASON_FENCED
+			renews := isFenced && sentBefore && slices.Contains(released, group)
+			if sentBefore = !renews; renews {
 				begin = begin.CloneVT()
 				begin.AttemptId = r.unique("a")
 			}
