@@ -34,7 +34,7 @@ An attempt dies or raises between any two calls, or dies after a replacement has
 | Late confirmations | Webhooks confirm every call, again and again | Make the same calls as a run with no failure |
 | Lost sale | A provider ends any sale, before any call of the retry | Be refused, or told the truth |
 | Rollback | The attempt undoes its sales, with or without stating that, and may die half way | Finish anew, or be told of the option |
-| Incomplete book | The attempt ran at level 6, or its book was full | Be refused, or make no other call. [Four cases](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md) are left out. |
+| Incomplete book | The attempt ran at level 6, or its book was full | Be refused, or make no other call. In [four cases](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md) such a call must be listed. |
 | Loop | A list has declined items, gains or loses one, and may have a fallback beside it | Make each item once, or not finish. Never hold both choices. |
 
 A run is *wrong* if it breaks that, whether or not its task is listed, and the test then fails. It is *safe* if it is only refused or listed for no good reason.

@@ -15,6 +15,8 @@ A new task reads nothing more than it did.
 | A command for the operator | It is unsafe until somebody runs it. |
 | Note the end of the walk in the hold's record | Each change of that makes the leader build its leases and chores again. It rides in the record of the time served. |
 
-**Limit.** A twin that is begun before the walk comes to its name is not found, and nor is one that 0.8.0 let in.
+A twin may be there first: it was begun before the walk came to its name, or 0.8.0 let it in. If it has made no call, it is closed in the same way. Otherwise it is listed as TWIN, and its history has the other name.
 
-**Tests.** `TestAReservedNameSaysWhatToSend`, the roll from 0.8.0 in `test/upgrade`, and `test/finds/admitted/stored_name_gains_a_twin.py` for an import.
+**Limit.** Two tasks that 0.8.0 let in, neither of them in NFC, are not listed.
+
+**Tests.** `TestAReservedNameSaysWhatToSend`, `TestATwinThatCameFirstIsStoppedOrListed`, the roll from 0.8.0 in `test/upgrade`, and `test/finds/admitted/stored_name_gains_a_twin.py` for an import.

@@ -116,6 +116,8 @@ const (
 	LooseEnd_LOOSE_END_OVERDUE         LooseEnd = 50 // It stands, and its task has missed its deadline.
 	LooseEnd_LOOSE_END_PART_FAILED     LooseEnd = 40 // A capture, addition or refund of it has failed, and has not been made anew.
 	LooseEnd_LOOSE_END_REFUND_UNCLEAR  LooseEnd = 41 // It was priced on earlier refunds that were guessed, or have changed since.
+	LooseEnd_LOOSE_END_UNCOMPARED      LooseEnd = 60 // A retry made or cancelled it, and the ledger lacks a refusal that an earlier attempt may have had.
+	LooseEnd_LOOSE_END_TWIN            LooseEnd = 61 // Its task is also on record under another spelling of its name, so the job may have run twice.
 )
 
 // Enum value maps for LooseEnd.
@@ -134,6 +136,8 @@ var (
 		50: "LOOSE_END_OVERDUE",
 		40: "LOOSE_END_PART_FAILED",
 		41: "LOOSE_END_REFUND_UNCLEAR",
+		60: "LOOSE_END_UNCOMPARED",
+		61: "LOOSE_END_TWIN",
 	}
 	LooseEnd_value = map[string]int32{
 		"LOOSE_END_UNSPECIFIED":     0,
@@ -149,6 +153,8 @@ var (
 		"LOOSE_END_OVERDUE":         50,
 		"LOOSE_END_PART_FAILED":     40,
 		"LOOSE_END_REFUND_UNCLEAR":  41,
+		"LOOSE_END_UNCOMPARED":      60,
+		"LOOSE_END_TWIN":            61,
 	}
 )
 
@@ -7252,7 +7258,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11CLAIM_STATE_STRAY\x10\b\x12\x19\n" +
 	"\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n" +
 	"\x13CLAIM_STATE_AMENDED\x10\n" +
-	"*\xe0\x02\n" +
+	"*\x8e\x03\n" +
 	"\bLooseEnd\x12\x19\n" +
 	"\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n" +
@@ -7266,7 +7272,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x12LOOSE_END_DISPUTED\x10\t\x12\x15\n" +
 	"\x11LOOSE_END_OVERDUE\x102\x12\x19\n" +
 	"\x15LOOSE_END_PART_FAILED\x10(\x12\x1c\n" +
-	"\x18LOOSE_END_REFUND_UNCLEAR\x10)*k\n" +
+	"\x18LOOSE_END_REFUND_UNCLEAR\x10)\x12\x18\n" +
+	"\x14LOOSE_END_UNCOMPARED\x10<\x12\x12\n" +
+	"\x0eLOOSE_END_TWIN\x10=*k\n" +
 	"\n" +
 	"Succession\x12\x1a\n" +
 	"\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n" +

@@ -8,7 +8,8 @@ import (
 )
 
 // A book has a gap if it lacks a refusal that its step may have caught: the book was full, or the attempt ran below level 7.
-// A retry cannot be given that refusal again, and any new call of its may be that one. So it must first account for its step's effects.
+// A retry cannot be given that refusal again, and any new call of its may be that one. So it must first account for its step's effects,
+// and what it makes after that is listed. Nothing shows whether such a call is the refused one, or one that the first attempt never came to.
 
 func (b *callBook) hasGap() bool { return b != nil && b.gap }
 
@@ -61,6 +62,46 @@ func (t rulebook) mayFallInGap(r *v1.ClaimRequest, v *claimVerdict) bool {
 		return e.state == void && e.kind == kind && e.at < s.began && t.claimAt(e.at).heldSlot() == v.slot && t.sameCall(t.claimAt(e.at), r)
 	}
 	return slices.ContainsFunc(s.book.all(), s.isToComeIn(regionOf(v.slot))) || !slices.ContainsFunc(s.claims, wasDeclined)
+}
+
+// noteIfPricedAhead is for a call that is priced on an effect to which its retry has yet to come. It may have been UNMET the first
+// time, and below level 7 the refusal of a pricing run left no trace at all.
+func (x *call) noteIfPricedAhead(r *v1.ClaimRequest, v *claimVerdict) {
+	isToCome := func(priced *v1.Priced) bool {
+		need := x.findClaimByText(priced.Token)
+		return need != nil && v.step.awaitsRepeat(need) && !need.imported()
+	}
+	passes := v.ruling == claimGranted || v.ruling == claimCancelsFirst || v.ruling == claimExists || v.ruling == claimDeclinedBefore
+	if passes && x.mayHoldGuesses() && r.Dry == nil && isBooked(r) && slices.ContainsFunc(r.PricedOn, isToCome) {
+		x.noteGap(v.step)
+	}
+}
+
+// noteIfSecondChoice is for an effect that a full book has no room for. A call that was declined in its slot would now be handed it,
+// and one that was refused may now pass.
+func (x *call) noteIfSecondChoice(r *v1.ClaimRequest, s *step, effect *claim) {
+	if !x.hasFullBook(s) || s.book.gap || !isBooked(r) {
+		return
+	}
+	held := regionOf(effect.heldSlot())
+	wasDeclined := func(e stepClaim) bool { return e.state == void && held.overlaps(regionOf(x.claimAt(e.at).heldSlot())) }
+	wasRefused := func(b *bookedCall) bool { return b.refused && b.base == 0 }
+	if slices.ContainsFunc(s.book.calls, wasRefused) || slices.ContainsFunc(s.claims[max(len(s.claims)-callsSearched, 0):], wasDeclined) {
+		x.noteGap(s)
+	}
+}
+
+// flagIfUncompared is for a new call or cancel. It lists only an attempt's first claims, since a long loop has thousands.
+func (s *step) flagIfUncompared(booked bool) flags {
+	if !s.book.hasGap() || !s.isRetry() || !booked {
+		return 0
+	}
+	first, _ := s.place(s.began)
+	made := func(e stepClaim) bool { return e.state == committed }
+	if len(s.claims)-first > listedAtDeath && slices.ContainsFunc(s.claims[first:], made) {
+		return 0
+	}
+	return flagUncompared
 }
 
 func (x *call) refuseInGap(v *claimVerdict) *v1.Result {

@@ -16,6 +16,7 @@ import (
 // must be in NFC. A name is never normalized: its bytes choose its partition, and a stored task would be hidden from its retry.
 
 // An older or imported task may have another name. Its NFC form is then reserved, by a closed task that says what to send.
+// If a task has that form already and has made a call, it is listed instead.
 
 // spellingActor is who closes such a task.
 const spellingActor = "its other spelling"
@@ -29,8 +30,19 @@ func ReserveComposedName(task Key) *wire.Command {
 }
 
 func (x *call) reserveName(otherSpelling string) *v1.Result {
-	if x.task.Empty() && x.env.Level >= wire.StatedLevel {
+	if x.env.Level < wire.StatedLevel || x.tomb != nil {
+		return x.done()
+	}
+	var called *claim
+	if !x.task.Empty() {
+		called = x.claimToList(nil)
+	}
+	switch {
+	case called != nil && !x.heir(called).flags.has(flagTwin):
+		x.listWithCause(x.heir(called), flagTwin, fmt.Appendf(nil, "this job is also on record as %+q", otherSpelling))
+	case called == nil && x.closure == nil:
 		x.record(&fact{kind: factClosed, actor: spellingActor, note: fmt.Sprintf("this job is on record as %+q; send that name", otherSpelling)}, nil, nil)
+		x.fenceSome()
 	}
 	return x.done()
 }

@@ -102,9 +102,32 @@ func TestAReservedNameSaysWhatToSend(t *testing.T) {
 	if err := begin("pay"); err.GetRefusal().GetReason() != v1.Reason_REASON_CLOSED || !strings.Contains(err.Message, `on record as "cafe\u0301"`) {
 		t.Errorf("the reserved name is answered %v", err)
 	}
+}
+
+func TestATwinThatCameFirstIsStoppedOrListed(t *testing.T) {
+	reserve := ledger.ReserveComposedName(ledger.Key{Namespace: key.Namespace, Name: decomposed})
+	pay := &v1.ClaimRequest{Attempt: &v1.Attempt{Task: composed, Step: "pay", Epoch: 1}, ClaimId: "1", Intent: &v1.Intent{Kind: "payout"}, Provider: "p"}
+	r, begin := taskNamed(t, composed, wire.StatedLevel)
+	begin("pay")
+	if r.Apply(reserve, r.nowMs, true); r.run(pay.CloneVT()).GetError().GetRefusal().GetReason() != v1.Reason_REASON_FENCED || begin("mail") == nil {
+		t.Error("a twin that has made no call goes on")
+	}
+
 	r, begin = taskNamed(t, composed, wire.StatedLevel)
-	begin("book")
-	if r.Apply(reserve, r.nowMs, true); begin("pay") != nil {
-		t.Error("a task that has the name already is closed")
+	begin("pay")
+	token := r.must(pay.CloneVT()).GetClaim().Claim.Token
+	r.Apply(reserve, r.nowMs, true)
+	r.must(&v1.CommitRequest{Attempt: pay.Attempt, Token: token, Finish: true})
+	open := r.must(&v1.GetTaskRequest{Task: composed}).GetGetTask().Open
+	if len(open) != 1 || !slices.Equal(open[0].LooseEnds, []v1.LooseEnd{v1.LooseEnd_LOOSE_END_TWIN}) {
+		t.Errorf("a twin that has paid lists %v", open)
+	}
+	if r.Apply(reserve, r.nowMs, true).Changed || begin("mail") != nil {
+		t.Error("it is listed again, or closed")
+	}
+	kept := settlement(token, v1.Outcome_OUTCOME_KEPT)
+	kept.Finding.Manual = true
+	if r.must(kept); len(r.must(&v1.GetTaskRequest{Task: composed}).GetGetTask().Open) > 0 {
+		t.Error("a person cannot settle it")
 	}
 }

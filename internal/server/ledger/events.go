@@ -205,7 +205,7 @@ func (t *hindsight) showMove(f *fact, e *v1.Event) {
 			why += fmt.Sprintf(", with a fee of %d", f.fee)
 		}
 		why += noteWords(f.note)
-	case f.cause == causeFault:
+	case f.cause == causeListed:
 		e.Cause, e.Payload, why = v1.Cause_CAUSE_UNSPECIFIED, nil, string(f.payload)
 	case f.cause == causeRefusedCommit:
 		e.Step, e.Epoch = f.name, f.epoch

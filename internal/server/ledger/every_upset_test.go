@@ -306,7 +306,7 @@ func (s story) judgeAfterRollback(w *world, stated, isWhole bool) outcome {
 }
 
 // A step's book may lack a refusal: the attempt ran before the level rose, or its book was full. Its retry may be refused
-// and listed for that, but must not make a call that no run without a failure makes.
+// and listed for that, but must not make a call that no run without a failure makes. If the book hides its gap, such a call must be listed.
 func TestExhaustiveRetryWithAnIncompleteBookMakesNoOtherCall(t *testing.T) {
 	for name, limit := range map[string]func(*world){
 		"level 6":   func(w *world) { w.env.Level = wire.StatedLevel - 1 },
@@ -315,7 +315,7 @@ func TestExhaustiveRetryWithAnIncompleteBookMakesNoOtherCall(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			eachStory(t, *everyCalls, func(s story, _ *worker, found *tally) {
 				calm := (&worker{world: newWorld(t, s.past, limit)}).run("s", s.program)
-				if !calm.finished() || hidesItsGap(calm) {
+				if !calm.finished() {
 					return
 				}
 				w := newWorld(t, s.past, limit)
@@ -325,6 +325,9 @@ func TestExhaustiveRetryWithAnIncompleteBookMakesNoOtherCall(t *testing.T) {
 				o := judgeTruth(last)
 				if (o.class == right || o.class == safe) && !slices.Equal(w.sortedCalls(), calm.sortedCalls()) {
 					o = w.wrong("the providers get other calls")
+					if o.class == wrongButListed && hidesItsGap(calm) {
+						o = outcome{safe, "no ledger could tell its call from a new one, and it is listed"}
+					}
 				}
 				found.add(o, w)
 			})
@@ -350,7 +353,7 @@ func hidesItsGap(calm *worker) bool {
 			case len(failed) > 0 && (answer.word == "cancelled" || answer.word == "declined" && replaces || granted && m.purpose == v1.Purpose_PURPOSE_RELEASE):
 				return true
 			case answer.word == "got" || answer.word == "kept" || m.cancels:
-			case m.ifDiffers == v1.IfDiffers_IF_DIFFERS_KEEP && granted, m.priced && answer.word == "UNMET", m.exclusive:
+			case m.ifDiffers == v1.IfDiffers_IF_DIFFERS_KEEP, m.priced && answer.word == "UNMET", m.exclusive:
 				return true
 			case !granted:
 				failed = append(failed, m)

@@ -105,8 +105,14 @@ func refusalOf(task Key, fault error) *v1.Result {
 	})
 }
 
-// causeFault is that of a move which only lists its claim. Its payload says why.
-const causeFault cause = 31
+// causeListed is that of a move which only lists its claim. Its payload says why.
+const causeListed cause = 31
+
+func (x *call) listWithCause(c *claim, end flags, why []byte) {
+	f := x.move(c, c.state, causeListed)
+	f.status.flags, f.payload = f.status.flags|end, why
+	x.record(&f, nil, c)
+}
 
 // listFault records a fault in the task's history, once. It returns the answer to a provider's report, which is recorded with it.
 func (t *Task) listFault(cmd *wire.Command, fault error, unixMs int64) *v1.Result {
@@ -125,9 +131,7 @@ func (t *Task) listFault(cmd *wire.Command, fault error, unixMs int64) *v1.Resul
 	}
 	listed := x.heir(c)
 	if !listed.flags.has(flagContradicted) || report != nil && !bytes.Equal(x.payload(listed.last), why) {
-		f := x.move(listed, listed.state, causeFault)
-		f.status.flags, f.payload = f.status.flags|flagContradicted, why
-		x.record(&f, nil, listed)
+		x.listWithCause(listed, flagContradicted, why)
 	}
 	if report == nil {
 		return nil

@@ -26,9 +26,17 @@ const (
 	flagOverruled // A person has found that it exists, after a report that it had ended.
 )
 
+// These are stored from level 7 on. Each says that a call may not have been meant, which only a person can tell.
+const (
+	flagUncompared flags = 1 << 30 // See book_gaps.go.
+	flagTwin       flags = 1 << 31 // See composed_names.go.
+
+	mayBeUnmeant = flagUncompared | flagTwin
+)
+
 // looseEnds returns the flags for which a claim in this status is listed.
 func (s *status) looseEnds() flags {
-	const onceSettled = flagUnproven | flagContradicted
+	const onceSettled = flagUnproven | flagContradicted | mayBeUnmeant
 	switch s.state {
 	case committed:
 		return s.flags & (flagDisputed | onceSettled | flagCancelRefused | flagAmountUnknown | flagPartFailed | flagRefundUnclear)
@@ -84,6 +92,9 @@ func endedByMove(to state) (ended flags) {
 	}
 	if to == duplicate {
 		ended |= flagUnproven
+	}
+	if to == void {
+		ended |= flagUncompared
 	}
 	return ended
 }

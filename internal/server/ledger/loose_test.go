@@ -179,8 +179,9 @@ func TestLooseEndsAreTheSameOnEveryCopyAndAPersonCanClearThemAll(t *testing.T) {
 			}
 		}
 	}
+	needAnUpgrade := []v1.LooseEnd{v1.LooseEnd_LOOSE_END_UNCOMPARED, v1.LooseEnd_LOOSE_END_TWIN} // Each has a test of its own.
 	for number, name := range v1.LooseEnd_name {
-		if number != 0 && seen[v1.LooseEnd(number)] == 0 {
+		if end := v1.LooseEnd(number); end != 0 && seen[end] == 0 && !slices.Contains(needAnUpgrade, end) {
 			t.Errorf("no run saw %s", name)
 		}
 	}

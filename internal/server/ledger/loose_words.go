@@ -20,6 +20,8 @@ var looseEndNames = []struct {
 	{flag: flagRefundUnclear, name: v1.LooseEnd_LOOSE_END_REFUND_UNCLEAR},
 	{flag: flagAmountUnknown, name: v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN},
 	{flag: flagCancelRefused, name: v1.LooseEnd_LOOSE_END_CANCEL_REFUSED},
+	{flag: flagTwin, name: v1.LooseEnd_LOOSE_END_TWIN},
+	{flag: flagUncompared, name: v1.LooseEnd_LOOSE_END_UNCOMPARED},
 	{ends: endsOfBasis, name: v1.LooseEnd_LOOSE_END_UNFOUNDED},
 	{ends: endUnpaid, name: v1.LooseEnd_LOOSE_END_UNPAID},
 	{ends: endLost, name: v1.LooseEnd_LOOSE_END_LOST},
@@ -113,6 +115,12 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 	case v1.LooseEnd_LOOSE_END_REFUND_UNCLEAR:
 		return "This charge may count a refund twice, or not at all. The refunds of the charges before it have changed, were split or merged, or may have been a capture or a new price.",
 			"If its amount is wrong, have a step add or refund the difference. Then settle it as KEPT."
+	case v1.LooseEnd_LOOSE_END_UNCOMPARED:
+		return "A retry made or cancelled this effect, and the first attempt may have gone another way: not all of its refusals are on record.",
+			"See whether the step was meant to do that. " + settleUnmeant(stands)
+	case v1.LooseEnd_LOOSE_END_TWIN:
+		return "Another task has this one's name in another Unicode form, so the job may have run twice. The task's history has that name.",
+			"Compare the effects of the two tasks, and undo any that was made twice. " + settleUnmeant(stands)
 	case v1.LooseEnd_LOOSE_END_AMOUNT_UNKNOWN:
 		return "Nobody has said what it cost, so no step can amend it or need it.",
 			"Look it up at " + p + ", and settle it as EXISTS with its amount, which may be 0."
@@ -137,6 +145,13 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 	return "The effect was amended, and " + p + " has reported that a part of it has ended. Or an observe-only worker has followed it up in a way that could not be recorded. " +
 			"Or, after a restore, the import of a later call for its slot was refused: import that again, and say what it replaces.",
 		"Look it up at " + p + ". Settle it as CANCELLED if nothing is left, and otherwise correct its amount and settle it as KEPT."
+}
+
+func settleUnmeant(stands bool) string {
+	if stands {
+		return "Then settle this one as KEPT, or as CANCELLED if you have undone it."
+	}
+	return "Then settle this one as CANCELLED."
 }
 
 const orByAFault = "Or the ledger could not carry out a request for this task, by a fault of its own: the task's history then says so."
