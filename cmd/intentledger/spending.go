@@ -15,11 +15,12 @@ import (
 	"intentledger/internal/tools/apiclient"
 )
 
-const spendingHelp = `Usage: intentledger spending --from TIME [--to TIME] [--provider NAME] [--entries] [--partial] [--csv]
+const spendingHelp = `Usage: intentledger spending --from TIME [--to TIME] [--provider NAME] [--entries | --prevented] [--partial] [--csv]
 
 Adds up the entries of a period, by provider, kind and currency, in minor units. With --entries it lists
 them, in no useful order. The period includes --from, and not --to. A date is in UTC.
 A payment may be for a booking, so do not add two kinds up.
+It also counts the duplicates that were prevented, and with --prevented it lists them with their tasks.
 
 It is quick, and counts erased tasks too, if the namespace's feed has kept the whole period.
 Otherwise it reads every task that is on record, and fails if tasks of the period have been erased.
@@ -37,6 +38,7 @@ func runSpending(ctx context.Context, args []string) error {
 	f.Func("to", "the end: a `TIME`, as for --from (default: none)", pastTime(&r.ToMs))
 	f.StringVar(&r.Provider, "provider", "", "count only the provider with this `NAME`")
 	f.BoolVar(&r.WithEntries, "entries", false, "list each entry")
+	f.BoolVar(&r.WithPrevented, "prevented", false, "list each duplicate that was prevented")
 	f.BoolVar(&r.AllowPartial, "partial", false, "leave out erased tasks, and do not fail")
 	asCSV := f.Bool("csv", false, "print CSV")
 	if err := f.parse(args); err != nil {
@@ -44,6 +46,9 @@ func runSpending(ctx context.Context, args []string) error {
 	}
 	if !f.given("from") || f.given("to") && r.ToMs <= r.FromMs {
 		return f.mistake("--from is needed, and must be before --to")
+	}
+	if r.WithEntries && r.WithPrevented {
+		return f.mistake("--entries and --prevented are two lists, so give one of them")
 	}
 	pages := func(take func(*v1.ListSpendingResponse)) error {
 		var lacking leftOut
@@ -59,6 +64,9 @@ func runSpending(ctx context.Context, args []string) error {
 	}
 	if r.WithEntries {
 		return printSpent(pages, *asCSV)
+	}
+	if r.WithPrevented {
+		return printPrevented(pages, *asCSV)
 	}
 	return printSpending(pages, r, *asCSV)
 }
@@ -109,7 +117,7 @@ func printSpending(pages func(take func(*v1.ListSpendingResponse)) error, period
 	if err != nil {
 		return err
 	}
-	columns := []string{"provider", "currency", "paid", "held", "refunded", "entries", "kept_by_reruns", "kind"}
+	columns := []string{"provider", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented", "kind"}
 	var coverage []any
 	if asCSV {
 		columns = append(columns, "from", "to", "read_at", "erased_tasks_left_out", "unsettled_calls")
@@ -128,6 +136,16 @@ func printSpent(pages func(take func(*v1.ListSpendingResponse)) error, asCSV boo
 		for _, e := range page.Entries {
 			purpose := strings.ToLower(either(e.Purpose == 0, "opening", word(e.Purpose, "PURPOSE_")))
 			out.row(time.UnixMilli(e.AtMs), e.Task, cmp.Or(e.Part, e.Token), e.Provider, e.IntentKind, purpose, e.Currency, e.Paid, e.Held, e.Refunded, e.Actor)
+		}
+	})
+	return errors.Join(out.flush(), err)
+}
+
+func printPrevented(pages func(take func(*v1.ListSpendingResponse)) error, asCSV bool) error {
+	out := newListing(asCSV, "time", "task", "token", "provider", "kind", "how")
+	err := pages(func(page *v1.ListSpendingResponse) {
+		for _, e := range page.Entries {
+			out.row(time.UnixMilli(e.AtMs), e.Task, e.Token, e.Provider, e.IntentKind, strings.ToLower(word(e.Prevention, "PREVENTION_")))
 		}
 	})
 	return errors.Join(out.flush(), err)

@@ -8,6 +8,6 @@ A model tester found it. "Duplicates prevented" is 0 after three steps ask for o
 
 **Cause.** The figure counts ACCOUNTED facts. A refusal writes nothing, so it cannot be counted afterwards.
 
-**Fix.** The label was wrong, and is now "Kept by reruns", on the page, in the command and in their files. The API's field keeps its name, and its comment says what it counts.
+**Fix.** At first only the label changed. Now the ledger [notes each duplicate that it prevents](../prevented-duplicates.md).
 
-**Test.** `test/console/figures.test.js`, in a browser.
+**Test.** `test/console/finance.test.js`, in a browser.

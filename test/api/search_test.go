@@ -83,6 +83,10 @@ func TestARetryThatKeepsAnEffectCountsAsOneDuplicatePrevented(t *testing.T) {
 	}
 	for _, from := range []string{covered, "1h"} {
 		a.want(0, "bank,usd,500,0,0,1,1,payment,", "spending --from %s --csv", from)
+		a.want(0, "Z,trip,"+token+",bank,payment,retry_handed\n", "spending --from %s --prevented --csv", from)
+	}
+	if told := a.want(0, "", "watch --once"); strings.Count(told, "\n") != 1 {
+		t.Errorf("the feed's reader is told of more than the charge: %s", told)
 	}
 }
 

@@ -18,7 +18,7 @@ func TestInABrowser(t *testing.T) {
 		"review.test.js": false, "trips.test.js": false, "honest.test.js": false, "cluster.test.js": false, "keys.test.js": true,
 		"search.test.js": false,
 		"jobs.test.js":   false, "sheet.test.js": false, "late.test.js": false, "moved.test.js": false, "people.test.js": true,
-		"money.test.js": false, "accounts.test.js": false, "figures.test.js": false,
+		"money.test.js": false, "accounts.test.js": false, "figures.test.js": false, "finance.test.js": false,
 	} {
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()

@@ -62,13 +62,6 @@ test("a room and its payment are not added up, and the file says what it covers"
   assert.match(await download(page, "Download the totals"), /\nkinds,usd,220,0,80,2,0,payment,2020-01-01T00:00:00.000Z,[^,]+Z,[^,]+Z,1,0,0\n/);
 });
 
-test("the count of effects that reruns kept does not pass for all duplicates", async (t) => {
-  await (await trip("count")).make("CHARGE", 300);
-  const page = await open(t, "#/spending?provider=count&partial=1");
-  await page.getByRole("columnheader", { name: "Kept by reruns" }).waitFor();
-  await sees(page, "Refusals, and other steps");
-});
-
 test("the totals name a refund that has happened and is not counted yet", async (t) => {
   const { make, park } = await trip("found");
   await make("CHARGE", 30000);

@@ -45,7 +45,7 @@ test("finance downloads the last hour's spending at one provider", async (t) => 
   await page.keyboard.press("Enter");
   await page.getByText("flights").waitFor({ state: "detached" });
   assert.equal((await download(page, "Download the totals")).replaceAll(/[^,]+Z/g, "TIME"),
-    "\ufeffprovider,currency,paid,held,refunded,entries,kept_by_reruns,kind,from,to,read_at,erased_tasks_left_out,unsettled_calls,pending\nhotels,eur,54719,0,0,2,0,lodging,TIME,TIME,TIME,0,0,0\n");
+    "\ufeffprovider,currency,paid,held,refunded,entries,duplicates_prevented,kind,from,to,read_at,erased_tasks_left_out,unsettled_calls,pending,namespace\nhotels,eur,54719,0,0,2,0,lodging,TIME,TIME,TIME,0,0,0,default\n");
   const entries = (await download(page, "Download the entries")).trimEnd().split("\n");
   assert.equal(entries.length, 3);
   assert.match(entries[2], /Z,"'=cmd\(""a,b""\)",\w+,hotels,lodging,book,eur,10000,0,0,/);

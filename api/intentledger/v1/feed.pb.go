@@ -27,20 +27,22 @@ type FeedKind int32
 
 const (
 	FeedKind_FEED_KIND_UNSPECIFIED FeedKind = 0
-	FeedKind_FEED_KIND_CLAIM       FeedKind = 1 // A claim has moved money, or has a new state, amount or loose ends.
-	FeedKind_FEED_KIND_ERASED      FeedKind = 2 // The task is now a tombstone. Its earlier events stand, and no replay repeats them.
-	FeedKind_FEED_KIND_REPLAYING   FeedKind = 3 // Every entry on record follows, and every claim as it is now.
-	FeedKind_FEED_KIND_REPLAYED    FeedKind = 4 // What you had before REPLAYING, and have not been sent since, was rewound.
+	FeedKind_FEED_KIND_CLAIM       FeedKind = 1   // A claim has moved money, or has a new state, amount or loose ends.
+	FeedKind_FEED_KIND_ERASED      FeedKind = 2   // The task is now a tombstone. Its earlier events stand, and no replay repeats them.
+	FeedKind_FEED_KIND_REPLAYING   FeedKind = 3   // Every entry on record follows, and every claim as it is now.
+	FeedKind_FEED_KIND_REPLAYED    FeedKind = 4   // What you had before REPLAYING, and have not been sent since, was rewound.
+	FeedKind_FEED_KIND_PREVENTED   FeedKind = 100 // The claim's effect has stopped a duplicate. Only ListSpending shows these.
 )
 
 // Enum value maps for FeedKind.
 var (
 	FeedKind_name = map[int32]string{
-		0: "FEED_KIND_UNSPECIFIED",
-		1: "FEED_KIND_CLAIM",
-		2: "FEED_KIND_ERASED",
-		3: "FEED_KIND_REPLAYING",
-		4: "FEED_KIND_REPLAYED",
+		0:   "FEED_KIND_UNSPECIFIED",
+		1:   "FEED_KIND_CLAIM",
+		2:   "FEED_KIND_ERASED",
+		3:   "FEED_KIND_REPLAYING",
+		4:   "FEED_KIND_REPLAYED",
+		100: "FEED_KIND_PREVENTED",
 	}
 	FeedKind_value = map[string]int32{
 		"FEED_KIND_UNSPECIFIED": 0,
@@ -48,6 +50,7 @@ var (
 		"FEED_KIND_ERASED":      2,
 		"FEED_KIND_REPLAYING":   3,
 		"FEED_KIND_REPLAYED":    4,
+		"FEED_KIND_PREVENTED":   100,
 	}
 )
 
@@ -76,6 +79,65 @@ func (x FeedKind) Number() protoreflect.EnumNumber {
 // Deprecated: Use FeedKind.Descriptor instead.
 func (FeedKind) EnumDescriptor() ([]byte, []int) {
 	return file_intentledger_v1_feed_proto_rawDescGZIP(), []int{0}
+}
+
+// How a duplicate was prevented. docs/search.md has the rule.
+type Prevention int32
+
+const (
+	Prevention_PREVENTION_UNSPECIFIED        Prevention = 0
+	Prevention_PREVENTION_RETRY_HANDED       Prevention = 1 // A retry asked for the effect again, and was handed it.
+	Prevention_PREVENTION_RETRY_REFUSED      Prevention = 2 // A retry asked for something else in its place.
+	Prevention_PREVENTION_OTHER_STEP_HANDED  Prevention = 3 // These two are the same for another step than the one that made it.
+	Prevention_PREVENTION_OTHER_STEP_REFUSED Prevention = 4
+	Prevention_PREVENTION_FINISHED_STEP      Prevention = 5 // Its step had finished, and came again.
+)
+
+// Enum value maps for Prevention.
+var (
+	Prevention_name = map[int32]string{
+		0: "PREVENTION_UNSPECIFIED",
+		1: "PREVENTION_RETRY_HANDED",
+		2: "PREVENTION_RETRY_REFUSED",
+		3: "PREVENTION_OTHER_STEP_HANDED",
+		4: "PREVENTION_OTHER_STEP_REFUSED",
+		5: "PREVENTION_FINISHED_STEP",
+	}
+	Prevention_value = map[string]int32{
+		"PREVENTION_UNSPECIFIED":        0,
+		"PREVENTION_RETRY_HANDED":       1,
+		"PREVENTION_RETRY_REFUSED":      2,
+		"PREVENTION_OTHER_STEP_HANDED":  3,
+		"PREVENTION_OTHER_STEP_REFUSED": 4,
+		"PREVENTION_FINISHED_STEP":      5,
+	}
+)
+
+func (x Prevention) Enum() *Prevention {
+	p := new(Prevention)
+	*p = x
+	return p
+}
+
+func (x Prevention) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Prevention) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_feed_proto_enumTypes[1].Descriptor()
+}
+
+func (Prevention) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_feed_proto_enumTypes[1]
+}
+
+func (x Prevention) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Prevention.Descriptor instead.
+func (Prevention) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_feed_proto_rawDescGZIP(), []int{1}
 }
 
 type ReplayReason int32
@@ -114,11 +176,11 @@ func (x ReplayReason) String() string {
 }
 
 func (ReplayReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_feed_proto_enumTypes[1].Descriptor()
+	return file_intentledger_v1_feed_proto_enumTypes[2].Descriptor()
 }
 
 func (ReplayReason) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_feed_proto_enumTypes[1]
+	return &file_intentledger_v1_feed_proto_enumTypes[2]
 }
 
 func (x ReplayReason) Number() protoreflect.EnumNumber {
@@ -127,7 +189,7 @@ func (x ReplayReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplayReason.Descriptor instead.
 func (ReplayReason) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_feed_proto_rawDescGZIP(), []int{1}
+	return file_intentledger_v1_feed_proto_rawDescGZIP(), []int{2}
 }
 
 type SetFeedRequest struct {
@@ -423,7 +485,8 @@ type FeedEvent struct {
 	Accounts      []string     `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	KeyId         uint32       `protobuf:"fixed32,15,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"` // These two are as in an Event.
 	Actor         string       `protobuf:"bytes,23,opt,name=actor,proto3" json:"actor,omitempty"`
-	Reason        ReplayReason `protobuf:"varint,24,opt,name=reason,proto3,enum=intentledger.v1.ReplayReason" json:"reason,omitempty"` // With REPLAYING.
+	Reason        ReplayReason `protobuf:"varint,24,opt,name=reason,proto3,enum=intentledger.v1.ReplayReason" json:"reason,omitempty"`       // With REPLAYING.
+	Prevention    Prevention   `protobuf:"varint,25,opt,name=prevention,proto3,enum=intentledger.v1.Prevention" json:"prevention,omitempty"` // With PREVENTED.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +696,13 @@ func (x *FeedEvent) GetReason() ReplayReason {
 	return ReplayReason_REPLAY_REASON_UNSPECIFIED
 }
 
+func (x *FeedEvent) GetPrevention() Prevention {
+	if x != nil {
+		return x.Prevention
+	}
+	return Prevention_PREVENTION_UNSPECIFIED
+}
+
 var File_intentledger_v1_feed_proto protoreflect.FileDescriptor
 
 const file_intentledger_v1_feed_proto_rawDesc = "" +
@@ -653,7 +723,7 @@ const file_intentledger_v1_feed_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x1a.intentledger.v1.FeedEventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x1c\n" +
-	"\tunreached\x18\x04 \x03(\rR\tunreached\"\xfc\x05\n" +
+	"\tunreached\x18\x04 \x03(\rR\tunreached\"\xb9\x06\n" +
 	"\tFeedEvent\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.intentledger.v1.FeedKindR\x04kind\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x0e\n" +
@@ -682,13 +752,25 @@ const file_intentledger_v1_feed_proto_rawDesc = "" +
 	"\baccounts\x18n \x03(\tR\baccounts\x12\x15\n" +
 	"\x06key_id\x18\x0f \x01(\aR\x05keyId\x12\x14\n" +
 	"\x05actor\x18\x17 \x01(\tR\x05actor\x125\n" +
-	"\x06reason\x18\x18 \x01(\x0e2\x1d.intentledger.v1.ReplayReasonR\x06reason*\x81\x01\n" +
+	"\x06reason\x18\x18 \x01(\x0e2\x1d.intentledger.v1.ReplayReasonR\x06reason\x12;\n" +
+	"\n" +
+	"prevention\x18\x19 \x01(\x0e2\x1b.intentledger.v1.PreventionR\n" +
+	"prevention*\x9a\x01\n" +
 	"\bFeedKind\x12\x19\n" +
 	"\x15FEED_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFEED_KIND_CLAIM\x10\x01\x12\x14\n" +
 	"\x10FEED_KIND_ERASED\x10\x02\x12\x17\n" +
 	"\x13FEED_KIND_REPLAYING\x10\x03\x12\x16\n" +
-	"\x12FEED_KIND_REPLAYED\x10\x04*{\n" +
+	"\x12FEED_KIND_REPLAYED\x10\x04\x12\x17\n" +
+	"\x13FEED_KIND_PREVENTED\x10d*\xc6\x01\n" +
+	"\n" +
+	"Prevention\x12\x1a\n" +
+	"\x16PREVENTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17PREVENTION_RETRY_HANDED\x10\x01\x12\x1c\n" +
+	"\x18PREVENTION_RETRY_REFUSED\x10\x02\x12 \n" +
+	"\x1cPREVENTION_OTHER_STEP_HANDED\x10\x03\x12!\n" +
+	"\x1dPREVENTION_OTHER_STEP_REFUSED\x10\x04\x12\x1c\n" +
+	"\x18PREVENTION_FINISHED_STEP\x10\x05*{\n" +
 	"\fReplayReason\x12\x1d\n" +
 	"\x19REPLAY_REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11REPLAY_REASON_NEW\x10\x01\x12\x19\n" +
@@ -707,35 +789,37 @@ func file_intentledger_v1_feed_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_feed_proto_rawDescData
 }
 
-var file_intentledger_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_intentledger_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_intentledger_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_intentledger_v1_feed_proto_goTypes = []any{
 	(FeedKind)(0),            // 0: intentledger.v1.FeedKind
-	(ReplayReason)(0),        // 1: intentledger.v1.ReplayReason
-	(*SetFeedRequest)(nil),   // 2: intentledger.v1.SetFeedRequest
-	(*SetFeedResponse)(nil),  // 3: intentledger.v1.SetFeedResponse
-	(*StoredFeed)(nil),       // 4: intentledger.v1.StoredFeed
-	(*ReadFeedRequest)(nil),  // 5: intentledger.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil), // 6: intentledger.v1.ReadFeedResponse
-	(*FeedEvent)(nil),        // 7: intentledger.v1.FeedEvent
-	(ClaimState)(0),          // 8: intentledger.v1.ClaimState
-	(LooseEnd)(0),            // 9: intentledger.v1.LooseEnd
-	(Purpose)(0),             // 10: intentledger.v1.Purpose
-	(Source)(0),              // 11: intentledger.v1.Source
+	(Prevention)(0),          // 1: intentledger.v1.Prevention
+	(ReplayReason)(0),        // 2: intentledger.v1.ReplayReason
+	(*SetFeedRequest)(nil),   // 3: intentledger.v1.SetFeedRequest
+	(*SetFeedResponse)(nil),  // 4: intentledger.v1.SetFeedResponse
+	(*StoredFeed)(nil),       // 5: intentledger.v1.StoredFeed
+	(*ReadFeedRequest)(nil),  // 6: intentledger.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil), // 7: intentledger.v1.ReadFeedResponse
+	(*FeedEvent)(nil),        // 8: intentledger.v1.FeedEvent
+	(ClaimState)(0),          // 9: intentledger.v1.ClaimState
+	(LooseEnd)(0),            // 10: intentledger.v1.LooseEnd
+	(Purpose)(0),             // 11: intentledger.v1.Purpose
+	(Source)(0),              // 12: intentledger.v1.Source
 }
 var file_intentledger_v1_feed_proto_depIdxs = []int32{
-	7,  // 0: intentledger.v1.ReadFeedResponse.events:type_name -> intentledger.v1.FeedEvent
+	8,  // 0: intentledger.v1.ReadFeedResponse.events:type_name -> intentledger.v1.FeedEvent
 	0,  // 1: intentledger.v1.FeedEvent.kind:type_name -> intentledger.v1.FeedKind
-	8,  // 2: intentledger.v1.FeedEvent.state:type_name -> intentledger.v1.ClaimState
-	9,  // 3: intentledger.v1.FeedEvent.loose_ends:type_name -> intentledger.v1.LooseEnd
-	10, // 4: intentledger.v1.FeedEvent.purpose:type_name -> intentledger.v1.Purpose
-	11, // 5: intentledger.v1.FeedEvent.source:type_name -> intentledger.v1.Source
-	1,  // 6: intentledger.v1.FeedEvent.reason:type_name -> intentledger.v1.ReplayReason
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	9,  // 2: intentledger.v1.FeedEvent.state:type_name -> intentledger.v1.ClaimState
+	10, // 3: intentledger.v1.FeedEvent.loose_ends:type_name -> intentledger.v1.LooseEnd
+	11, // 4: intentledger.v1.FeedEvent.purpose:type_name -> intentledger.v1.Purpose
+	12, // 5: intentledger.v1.FeedEvent.source:type_name -> intentledger.v1.Source
+	2,  // 6: intentledger.v1.FeedEvent.reason:type_name -> intentledger.v1.ReplayReason
+	1,  // 7: intentledger.v1.FeedEvent.prevention:type_name -> intentledger.v1.Prevention
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_feed_proto_init() }
@@ -750,7 +834,7 @@ func file_intentledger_v1_feed_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_feed_proto_rawDesc), len(file_intentledger_v1_feed_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,

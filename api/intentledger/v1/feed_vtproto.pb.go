@@ -149,6 +149,7 @@ func (m *FeedEvent) CloneVT() *FeedEvent {
 	r.KeyId = m.KeyId
 	r.Actor = m.Actor
 	r.Reason = m.Reason
+	r.Prevention = m.Prevention
 	if rhs := m.LooseEnds; rhs != nil {
 		tmpContainer := make([]LooseEnd, len(rhs))
 		copy(tmpContainer, rhs)
@@ -382,6 +383,9 @@ func (this *FeedEvent) EqualVT(that *FeedEvent) bool {
 		return false
 	}
 	if this.Reason != that.Reason {
+		return false
+	}
+	if this.Prevention != that.Prevention {
 		return false
 	}
 	if len(this.Accounts) != len(that.Accounts) {
@@ -691,6 +695,13 @@ func (m *FeedEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.Prevention != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Prevention))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Reason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reason))
@@ -1056,6 +1067,9 @@ func (m *FeedEvent) SizeVT() (n int) {
 	}
 	if m.Reason != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reason))
+	}
+	if m.Prevention != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Prevention))
 	}
 	if len(m.Accounts) > 0 {
 		for _, s := range m.Accounts {
@@ -2277,6 +2291,25 @@ func (m *FeedEvent) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Reason |= ReplayReason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Prevention", wireType)
+			}
+			m.Prevention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Prevention |= Prevention(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3597,6 +3630,25 @@ func (m *FeedEvent) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Reason |= ReplayReason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Prevention", wireType)
+			}
+			m.Prevention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Prevention |= Prevention(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

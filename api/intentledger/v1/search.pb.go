@@ -232,6 +232,7 @@ type ListSpendingRequest struct {
 	Cursor      string                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Without this, a page that meets an erased task which may have had entries in the period is FAILED_PRECONDITION.
 	AllowPartial  bool `protobuf:"varint,6,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	WithPrevented bool `protobuf:"varint,7,opt,name=with_prevented,json=withPrevented,proto3" json:"with_prevented,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,11 +309,18 @@ func (x *ListSpendingRequest) GetAllowPartial() bool {
 	return false
 }
 
+func (x *ListSpendingRequest) GetWithPrevented() bool {
+	if x != nil {
+		return x.WithPrevented
+	}
+	return false
+}
+
 // The pages together count once each entry of the period that was acknowledged before the first.
 type ListSpendingResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Totals     []*Spending            `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`   // Of this page.
-	Entries    []*FeedEvent           `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"` // With with_entries.
+	Entries    []*FeedEvent           `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"` // With with_entries, and those of the kind PREVENTED with with_prevented.
 	NextCursor string                 `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	Unreached  []uint32               `protobuf:"varint,4,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
 	// With allow_partial: the erased tasks that may have had entries in the period. There are none if the feed has kept the period.
@@ -407,8 +415,7 @@ type Spending struct {
 	Entries  uint64                 `protobuf:"varint,6,opt,name=entries,proto3" json:"entries,omitempty"`
 	// On the last page: the part of paid whose calls are still pending, and may fail. A call that was under way at either end of the period counts.
 	Pending int64 `protobuf:"varint,9,opt,name=pending,proto3" json:"pending,omitempty"`
-	// How often a step that ran again, as a retry or after a pause, kept an earlier attempt's effect. That is not every duplicate
-	// that was prevented: it leaves out refusals, other steps that were handed the effect, and redeliveries of a finished step.
+	// The calls and finished steps that were stopped, since an effect stood in their place. docs/search.md has the rule.
 	DuplicatesPrevented uint64 `protobuf:"varint,7,opt,name=duplicates_prevented,json=duplicatesPrevented,proto3" json:"duplicates_prevented,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -522,14 +529,15 @@ const file_intentledger_v1_search_proto_rawDesc = "" +
 	"\x06claims\x18\x01 \x03(\v2\x16.intentledger.v1.ClaimR\x06claims\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12\x1c\n" +
-	"\tunreached\x18\x03 \x03(\rR\tunreached\"\xbf\x01\n" +
+	"\tunreached\x18\x03 \x03(\rR\tunreached\"\xe6\x01\n" +
 	"\x13ListSpendingRequest\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n" +
 	"\fwith_entries\x18\x04 \x01(\bR\vwithEntries\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12#\n" +
-	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\"\x8c\x02\n" +
+	"\rallow_partial\x18\x06 \x01(\bR\fallowPartial\x12%\n" +
+	"\x0ewith_prevented\x18\a \x01(\bR\rwithPrevented\"\x8c\x02\n" +
 	"\x14ListSpendingResponse\x121\n" +
 	"\x06totals\x18\x01 \x03(\v2\x19.intentledger.v1.SpendingR\x06totals\x124\n" +
 	"\aentries\x18\x02 \x03(\v2\x1a.intentledger.v1.FeedEventR\aentries\x12\x1f\n" +

@@ -111,6 +111,7 @@ func (m *ListSpendingRequest) CloneVT() *ListSpendingRequest {
 	r.WithEntries = m.WithEntries
 	r.Cursor = m.Cursor
 	r.AllowPartial = m.AllowPartial
+	r.WithPrevented = m.WithPrevented
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -309,6 +310,9 @@ func (this *ListSpendingRequest) EqualVT(that *ListSpendingRequest) bool {
 		return false
 	}
 	if this.AllowPartial != that.AllowPartial {
+		return false
+	}
+	if this.WithPrevented != that.WithPrevented {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -657,6 +661,16 @@ func (m *ListSpendingRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithPrevented {
+		i--
+		if m.WithPrevented {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.AllowPartial {
 		i--
 		if m.AllowPartial {
@@ -978,6 +992,9 @@ func (m *ListSpendingRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AllowPartial {
+		n += 2
+	}
+	if m.WithPrevented {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1664,6 +1681,26 @@ func (m *ListSpendingRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowPartial = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithPrevented", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithPrevented = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2833,6 +2870,26 @@ func (m *ListSpendingRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowPartial = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithPrevented", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithPrevented = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,9 +31,9 @@ func (a *actor) survey(query *wire.SurveyQuery) *wire.SurveyPage {
 	all := &wire.SurveyPage{}
 	a.demand(healWithin, func() string {
 		page := a.insist(a.reviewCommand(&wire.Review{Kind: &wire.Review_Survey{Survey: query}})).Review.Survey
-		all.Claims = append(all.Claims, page.Claims...)
+		all.Claims, all.Entries = append(all.Claims, page.Claims...), append(all.Entries, page.Entries...)
 		for _, more := range page.Totals {
-			all.Totals = wire.AddSpending(all.Totals, &v1.Spending{Paid: more.Paid, Held: more.Held, Entries: more.Entries})
+			all.Totals = wire.AddSpending(all.Totals, &v1.Spending{Paid: more.Paid, Held: more.Held, Entries: more.Entries, DuplicatesPrevented: more.DuplicatesPrevented})
 		}
 		if query.Cursor = page.Cursor; page.Cursor != nil {
 			return sprintf("a survey is at %v", page.Cursor)
@@ -75,7 +75,7 @@ func (a *actor) compareSpending() string {
 		return ""
 	}
 	slices.Sort(times)
-	want, period := &v1.Spending{}, &v1.ListSpendingRequest{FromMs: pick(a.dice, times...)}
+	want, period := &v1.Spending{}, &v1.ListSpendingRequest{FromMs: pick(a.dice, times...), WithPrevented: true}
 	for _, entries := range b.entries {
 		for _, e := range entries {
 			if e.AtMs >= period.FromMs {
@@ -84,7 +84,17 @@ func (a *actor) compareSpending() string {
 		}
 	}
 	a.count("search: a period added up")
-	if got := cmp.Or(a.survey(&wire.SurveyQuery{Spending: period}).Totals...); !got.EqualVT(want) {
+	spent, listed := a.survey(&wire.SurveyQuery{Spending: period}), map[string]bool{}
+	for e := range wire.FeedEvents(spent.Entries) {
+		name := sprintf("%s at %d", e.Task, e.Id)
+		if listed[name] || b.claims[e.Token].GetTask() != e.Task {
+			return sprintf("a prevented duplicate is listed twice, or has no effect in the books: %v", e)
+		}
+		listed[name] = true
+		want.DuplicatesPrevented++
+		a.count("search: a prevented duplicate listed")
+	}
+	if got := cmp.Or(spent.Totals...); !got.EqualVT(want) {
 		return sprintf("the spending of %v is %v, and by the books %v", period, got, want)
 	}
 	return ""

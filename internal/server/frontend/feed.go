@@ -70,6 +70,7 @@ func (v reviewService) ReadFeed(ctx context.Context, r *v1.ReadFeedRequest) (*v1
 				return nil, err
 			}
 			events, err := v.s.showEvents(page.Batch)
+			events = slices.DeleteFunc(events, func(e *v1.FeedEvent) bool { return e.Kind == v1.FeedKind_FEED_KIND_PREVENTED })
 			return &v1.ReadFeedResponse{Events: events, Cursor: cursorText(page.Cursor), CaughtUp: page.Cursor.CaughtUp, Unreached: page.Unreached}, err
 		}
 		pauses, query = reply.Review.Feed.Cursor.EqualVT(query.Cursor), &wire.FeedQuery{Cursor: reply.Review.Feed.Cursor}
@@ -108,7 +109,7 @@ func (s *Server) showEvents(encoded []byte) ([]*v1.FeedEvent, error) {
 			e.Actor = s.keys.nameOf(e.KeyId)
 		}
 	}
-	return slices.DeleteFunc(batch.Events, func(e *v1.FeedEvent) bool { return e.Kind == wire.FeedKindKept }), nil
+	return batch.Events, nil
 }
 
 // cursorText is empty for nil.

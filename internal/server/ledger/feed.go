@@ -31,19 +31,6 @@ func (t *factLog) batch() *[]byte {
 	return t.env.Batch(t.key.Namespace)
 }
 
-func (x *call) tellFeedOfKeeping(accounted *fact) {
-	if batch := x.batch(); batch != nil {
-		*batch = x.appendKeeping(*batch, accounted)
-	}
-}
-
-func (t presenter) appendKeeping(batch []byte, accounted *fact) []byte {
-	c := t.claimAt(accounted.claim)
-	return wire.AppendFeedEvent(batch, &v1.FeedEvent{
-		Kind: wire.FeedKindKept, AtMs: t.bornMs + accounted.ms, Provider: c.provider, IntentKind: c.heldSlot().kind, Currency: c.currency(),
-	})
-}
-
 // tellOfErasure follows a command that has made the task a tombstone.
 func (t *Task) tellOfErasure() {
 	if batch := t.batch(); batch != nil {
@@ -100,8 +87,8 @@ func (t *Task) ReplayFeed(batch []byte, from uint64, size int) (_ []byte, next u
 }
 
 func (t presenter) appendReplayed(batch []byte, f *fact) []byte {
-	if f.kind == factAccounted {
-		return t.appendKeeping(batch, f)
+	if how := t.preventionOf(f); how != 0 {
+		return t.appendPrevented(batch, f, how)
 	}
 	if f.kind != factMoved || f.status.state == claimed {
 		return batch

@@ -41,9 +41,6 @@ func (x *call) record(f *fact, s *step, c *claim) {
 	x.task.folder().noteWatch(f)
 	x.task.folder().tellAccounts(f)
 	x.tellIndexer(f)
-	if f.kind == factAccounted {
-		x.tellFeedOfKeeping(f)
-	}
 	if f.kind == factMoved {
 		x.tellFeed(c, &was, f)
 		x.noteChange(c, &was, f)

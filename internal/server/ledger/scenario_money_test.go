@@ -131,6 +131,13 @@ func (s *script) moneyLine(w words) (text string) {
 		return fmt.Sprintf("%s is %s %d%s of %s: paid %d", w[1], shortName(p.Purpose), p.Amount, when(p.Currency != "", " %s", p.Currency), s.ids[p.Sale], p.Paid) +
 			when(p.Held != 0, ", held %d", p.Held) + when(c.Refunded != 0, ", refunded %d", c.Refunded) + when(p.Failed, ", failed") +
 			when(p.FailedCancels != 0, ", failed cancels %d", p.FailedCancels)
+	case "prevented":
+		text = "prevented:"
+		batch, _ := s.ReplayFeed(nil, 0, 1<<30)
+		for e := range wire.FeedEvents(batch) {
+			text += when(e.Prevention != 0, " %s by %s;", strings.TrimPrefix(e.Prevention.String(), "PREVENTION_"), s.ids[e.Token])
+		}
+		return text
 	case "entries":
 		for _, e := range s.entries() {
 			text += fmt.Sprintf(" [%s %s%s%s%s by %s]", s.ids[e.Token], shortName(e.Purpose), when(e.Paid != 0, " %+d", e.Paid), when(e.Held != 0, " held%+d", e.Held),

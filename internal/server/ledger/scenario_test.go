@@ -34,7 +34,7 @@ import (
 //	adopt STEP/EPOCH ID [provisional seq= wait rebase needs=];  cancel STEP/EPOCH ID [seq= wait]
 //	finding ID OUTCOME [receipt= amount= pending manual note= past-bound last-recheck future waited= no-cancel may-be-cancelled corrects=]
 //	set [version= gate=step BUDGET:LIMIT...];  get;  list [after= limit=];  replay
-//	close [cancel retention=];  upkeep [later=];  describe;  history
+//	close [cancel retention=];  upkeep [later=];  describe;  history;  prevented
 //	blocked COMMAND                       the dry run
 //	why COMMAND                           prints a refusal's message
 //

@@ -437,6 +437,9 @@ func (x *call) checkTurn(r *v1.CheckTurnRequest) *v1.Result {
 		if c.request.GetStrict() && !waitable && x.atOdds(c.request, &c.verdict) {
 			x.holdAtOdds(s, c.verdict.others)
 		}
+		if c.request != nil && !waitable && !x.onlyAsks && !c.verdict.asAsked() { // Any other call is noted when it is claimed.
+			x.notePreventedCall(&c.verdict)
+		}
 		response.Passes = response.Passes && c.verdict.asAsked()
 		if x.answer {
 			response.Verdicts = append(response.Verdicts, x.showVerdict(c))

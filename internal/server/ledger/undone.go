@@ -84,6 +84,7 @@ func (x *call) beginAtFinishedStep(s *step, r *v1.BeginRequest) *v1.Result {
 	undone := x.lostEffects(s)
 	switch {
 	case len(undone) == 0:
+		x.notePreventedRerun(s, r)
 		return x.beginResult(s, r)
 	case r.Reopen == s.epoch:
 		x.reopen(s, r)

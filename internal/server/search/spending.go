@@ -56,8 +56,10 @@ func addUp(batch []byte, r *v1.ListSpendingRequest, page *wire.SurveyPage) {
 		}
 		more := v1.Spending{Provider: e.Provider, Kind: e.IntentKind, Currency: e.Currency, Paid: e.Paid, Held: e.Held, Refunded: e.Refunded}
 		switch {
-		case e.Kind == wire.FeedKindKept:
-			more.DuplicatesPrevented = 1
+		case e.Prevention != 0:
+			if more.DuplicatesPrevented = 1; r.WithPrevented {
+				page.Entries = wire.AppendFeedEvent(page.Entries, e)
+			}
 		case e.Paid == 0 && e.Held == 0:
 			continue
 		default:

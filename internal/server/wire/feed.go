@@ -28,9 +28,6 @@ func FeedEvents(batch []byte) iter.Seq[*v1.FeedEvent] {
 	}
 }
 
-// FeedKindKept says that a retry has kept an earlier attempt's effect. It is only counted, and no reader is sent it.
-const FeedKindKept v1.FeedKind = 100
-
 // No namespace has a colon.
 const indexPrefix = "index:"
 

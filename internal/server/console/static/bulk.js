@@ -6,7 +6,7 @@ import { actions, field, form, h, line, link, name, nodes, notice, openDialog, t
 import { failedChange, noteBox } from "./note.js";
 import { hasTwoReadings, isBrokenJson, readingChoice, storedAmount, storedReceipt } from "./receipt.js";
 import { sendFinding } from "./record.js";
-import { count, counted, effect, stateOf, stateWords } from "./words.js";
+import { count, counted, effect, ownAmount, stateOf, stateWords } from "./words.js";
 
 /** @typedef {import("./choices.js").Choice} Choice */
 /**
@@ -15,22 +15,27 @@ import { count, counted, effect, stateOf, stateWords } from "./words.js";
  * @typedef {{claim?: Claim, timeline?: string, token: string, outcome: string, receipt: string, amount: string, note: string, line?: number, problem?: string, repeats?: string}} Entry
  */
 /** @typedef {{entry: Entry, claim: Claim, choice: Choice}} Planned */
-/** @typedef {{entry: Entry, why: string}} LeftAlone */
+/** A row that is `settled` already, or that `waits` for want of an outcome, is no fault of the list.
+ * @typedef {{entry: Entry, why: string, settled?: boolean, waits?: boolean}} LeftAlone */
+
+const leaveWaiting = { outcome: "", title: "Leave them waiting", means: "Nothing is recorded of them, and they stay in the queue.", risk: "" };
 
 /** Says which outcome an entry gets, or why it gets none. @param {Entry} entry @param {Choice | undefined} chosen @returns {Planned | LeftAlone} */
 function plan(entry, chosen) {
   const { claim, outcome, problem, repeats } = entry;
   if (problem) return { entry, why: problem };
+  if (repeats) return { entry, settled: true, why: `${repeats}${claim ? ` It is ${stateWords(claim)}. To settle it further, leave its outcome empty and choose one.` : ""}` };
   if (!claim) return { entry, why: "No claim with this token waits in this namespace." };
-  if (!outcome && !chosen) return { entry, why: "No outcome is chosen." };
+  if (!outcome && !chosen) return { entry, waits: true, why: "No outcome is chosen." };
   const choice = choicesFor(claim).find((c) => (outcome ? c.outcome === outcome : c === chosen));
   if (!choice) return { entry, why: `It is ${stateWords(claim)}, which this outcome does not fit.` };
   const stopsCancellation = outcome === "KEPT" && stateOf(claim) === "CANCELLING"; // The row may have been written of a FOUND effect.
-  if (outcome && (repeats || stopsCancellation || choice.accepts || choice.needsAmount && claim.pending)) {
-    return { entry, why: `${repeats ? `${repeats} ` : ""}It is ${stateWords(claim)}. If you mean “${choice.title}”, leave its outcome empty and choose that.` };
+  if (outcome && (stopsCancellation || choice.accepts || choice.needsAmount && claim.pending)) {
+    return { entry, why: `It is ${stateWords(claim)}. If you mean “${choice.title}”, leave its outcome empty and choose that.` };
   }
   if (choice.needsAmount && entry.amount === "") return { entry, why: "It needs its amount, from a list." };
-  if (!choice.amount && (entry.amount !== "" && Number(entry.amount) !== 0 || entry.receipt !== "")) return { entry, why: `${choice.outcome} takes no receipt or amount.` };
+  const statesAmount = ![0n, BigInt(ownAmount(claim) ?? 0)].includes(BigInt(entry.amount)); // A list may repeat what was claimed.
+  if (!choice.amount && (statesAmount || entry.receipt !== "")) return { entry, why: `${choice.outcome} takes no receipt or amount.` };
   if (isBrokenJson(entry.receipt)) return { entry, why: "Its receipt is not valid JSON. If it is meant as text, put it in double quotes." };
   return { entry, claim, choice };
 }
@@ -47,17 +52,29 @@ const label = ({ line: at, token, claim, timeline }) => [
 /** @param {LeftAlone[]} left */
 const leftTable = (left) => h("div", { className: "scrolls" }, table(["Claim", "Why not"], left.map(({ entry, why }) => [label(entry), why])));
 
+/** @param {LeftAlone[]} left */
+function sortOut(left) {
+  const [settled, waiting] = [left.filter((l) => l.settled), left.filter((l) => l.waits)];
+  const harmless = [
+    settled.length > 0 && h("details", {}, h("summary", {}, `Already settled: ${count(settled.length)}.`), leftTable(settled)),
+    waiting.length > 0 && line(`Left waiting: ${count(waiting.length)}.`),
+  ];
+  return { harmless, refused: left.filter((l) => !l.settled && !l.waits) };
+}
+
 /** A list's amounts may be prices, which a cancellation would take for fees. @param {Choice} choice @param {Planned[]} planned */
 const amountsMean = (choice, planned) => choice.amount && planned.some((p) => p.entry.amount !== "") && h("strong", {}, `Each amount is recorded as: ${choice.amount}. `);
 
 /** @param {Planned[]} planned @param {LeftAlone[]} left */
 function preview(planned, left) {
+  const { harmless, refused } = sortOut(left);
   const groups = [...Map.groupBy(planned, (p) => p.choice)];
   const rows = planned.map(({ entry, claim, choice }) => [label(entry), effect(claim), choice.outcome, name(entry.receipt), entry.amount]);
   return [
     groups.map(([choice, same]) => line(h("strong", {}, `${count(same.length)} as ${choice.outcome}: `), `${choice.title}. `, amountsMean(choice, same), h("span", { className: "risk" }, choice.risk))),
     planned.length > 0 && h("details", {}, h("summary", {}, "Show each"), h("div", { className: "scrolls" }, table(["Claim", "Effect", "Outcome", "Receipt", "Amount"], rows))),
-    left.length > 0 && [notice("warn", `${counted(left.length, "claim")} will be left alone:`), leftTable(left)],
+    harmless,
+    refused.length > 0 && [notice("warn", `${counted(refused.length, "claim")} will be left alone:`), leftTable(refused)],
   ];
 }
 
@@ -66,6 +83,7 @@ export function openBulkDialog(entries, remarks, context, onSent) {
   const { who, settled } = context;
   if (entries.length === 0) return settled(notice("info", "No claim is ticked, or matches. ", remarks.join(" ")));
   const undecided = entries.flatMap(({ claim, outcome, problem }) => (claim && !outcome && !problem ? choicesFor(claim) : []));
+  const someAreDecided = entries.some((e) => e.outcome);
   const note = noteBox("How do you know?");
   const reading = readingChoice();
   const noReceipts = h("input", { type: "checkbox", required: true });
@@ -84,7 +102,7 @@ export function openBulkDialog(entries, remarks, context, onSent) {
     planned = plans.filter((p) => "choice" in p);
     left = plans.filter((p) => "why" in p);
     const bare = planned.filter(lacksReceipt).length;
-    summary.replaceChildren(...nodes((chosen !== undefined || undecided.length === 0) && preview(planned, left)));
+    summary.replaceChildren(...nodes((chosen !== undefined || someAreDecided || undecided.length === 0) && preview(planned, left)));
     questions.replaceChildren(...nodes([
       planned.some((p) => hasTwoReadings(p.entry.receipt)) && field("Some receipts may be text or numbers. What do the tools return?", reading),
       bare > 0 && h("label", {}, noReceipts, ` The tools of the ${count(bare)} with no receipt return nothing. Otherwise give their receipts in a list.`),
@@ -116,11 +134,12 @@ export function openBulkDialog(entries, remarks, context, onSent) {
   }
 
   const options = [...Map.groupBy(undecided, (choice) => choice)].map(([choice, same]) => choiceBox(choice, () => choose(choice), `fits ${count(same.length)}`));
+  if (someAreDecided && options.length > 0) options.unshift(choiceBox(leaveWaiting, () => choose(), undefined, true));
   choose();
   const dialog = openDialog(`Settle ${counted(entries.length, "claim")}${who.choosesNamespace ? ` in ${who.namespace}` : ""} by hand`,
     remarks.map((remark) => notice("warn", remark)),
     form(() => void submit(),
-      options.length > 0 && h("fieldset", {}, h("legend", {}, entries.some((e) => e.outcome) ? "What became of those with no outcome?" : "What became of them?"), options),
+      options.length > 0 && h("fieldset", {}, h("legend", {}, someAreDecided ? "What became of those with no outcome?" : "What became of them?"), options),
       summary,
       questions,
       field(`Note (required; each history keeps it, under the name ${who.name})`, note),
@@ -142,10 +161,12 @@ async function send(finding, context) {
 /** @param {Claim[]} done @param {LeftAlone[]} left */
 function report(done, left) {
   const states = [...Map.groupBy(done, stateOf)].map(([state, same]) => ` Now ${state}: ${count(same.length)}.`);
+  const { harmless, refused } = sortOut(left);
   const anyFound = done.some((claim) => stateOf(claim) === "FOUND");
   return line(
-    notice(left.length > 0 ? "warn" : "good", h("strong", {}, `Settled ${counted(done.length, "claim")}.`), states,
+    notice(refused.length > 0 ? "warn" : "good", h("strong", {}, `Settled ${counted(done.length, "claim")}.`), states,
       anyFound && " A FOUND claim waits until its step is retried, or you settle it as KEPT or CANCELLED.",
-      left.length > 0 && h("strong", {}, ` Not settled: ${count(left.length)}.`)),
-    left.length > 0 && leftTable(left));
+      refused.length > 0 && h("strong", {}, ` Not settled: ${count(refused.length)}.`)),
+    harmless,
+    refused.length > 0 && leftTable(refused));
 }

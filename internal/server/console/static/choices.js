@@ -159,8 +159,8 @@ function rank(choice) {
 }
 
 /** A radio button that says what a choice does, and what it does if it is wrong.
- * @param {Pick<Choice, "outcome" | "title" | "means" | "risk">} choice @param {() => void} onchange @param {string} [remark] */
-export function choiceBox({ outcome, title, means, risk }, onchange, remark) {
-  return h("label", { className: "choice" }, h("input", { type: "radio", name: "outcome", required: true, onchange }),
+ * @param {Pick<Choice, "outcome" | "title" | "means" | "risk">} choice @param {() => void} onchange @param {string} [remark] @param {boolean} [checked] */
+export function choiceBox({ outcome, title, means, risk }, onchange, remark, checked = false) {
+  return h("label", { className: "choice" }, h("input", { type: "radio", name: "outcome", required: true, checked, onchange }),
     line(h("strong", {}, title), " ", muted(outcome, remark && `, ${remark}`), line(means), h("div", { className: "risk" }, risk)));
 }

@@ -2,7 +2,7 @@
 
 import { aFewAtOnce } from "./api.js";
 import { openBulkDialog } from "./bulk.js";
-import { keyOf } from "./claims.js";
+import { findByToken, keyOf } from "./claims.js";
 import { actions, field, form, h, line, muted, notice, openDialog } from "./dom.js";
 import { waitingPages } from "./pages.js";
 import { manualEvents, states } from "./record.js";
@@ -71,17 +71,22 @@ async function entriesOfList(text, { call, namespace }) {
     const tasks = claims.map((c) => c.task).sort().join(" and ");
     return { ...row, problem: row.problem ?? `The tasks ${tasks} each have a claim with this token. Settle the one that you mean from its row of the queue.` };
   });
-  await markRepeats(call, entries);
+  await markRepeats(call, namespace, entries);
   return { entries, remarks: [...remarks] };
 }
 
 /**
  * An outcome means different things in different states, so a row that has been recorded must not reach the state that
  * its claim has gone on to. No claim goes back to IN_DOUBT. One that moves after this has another version.
- * @param {Call} call @param {Entry[]} entries Each that has been recorded gets its `repeats`.
+ * @param {Call} call @param {string} namespace @param {Entry[]} entries Each that has been recorded gets its `repeats`.
  */
-async function markRepeats(call, entries) {
-  const suspects = entries.flatMap((entry) => (entry.claim && entry.outcome && !entry.problem && stateOf(entry.claim) !== "IN_DOUBT" ? [{ entry, claim: entry.claim }] : []));
+async function markRepeats(call, namespace, entries) {
+  /** @type {{entry: Entry, claim: Claim}[]} */
+  const suspects = [];
+  await aFewAtOnce(entries.filter((entry) => entry.outcome && !entry.problem), async (entry) => {
+    const found = entry.claim ? { claim: entry.claim, namespace } : await findByToken(call, entry.token);
+    if (found.claim && found.namespace === namespace && stateOf(found.claim) !== "IN_DOUBT") suspects.push({ entry, claim: found.claim });
+  });
   await aFewAtOnce([...Map.groupBy(suspects, ({ claim }) => claim.task)], async ([task, ofTask]) => {
     const events = await manualEvents(call, task);
     for (const { entry, claim } of ofTask) {

@@ -3,10 +3,11 @@
 import { badge, empty, field, form, h, href, line, link, muted, name, notice, pager, table } from "./dom.js";
 import { downloadButton } from "./download.js";
 import { fenceButton } from "./fence.js";
-import { claimCells, claimColumns } from "./found.js";
+import { claimCells } from "./found.js";
 import { manyButtons } from "./gather.js";
 import { waitingPages } from "./pages.js";
 import { settleButton } from "./settle.js";
+import { answerColumns, waitingColumns } from "./sheet.js";
 import { tickBox, tickCount } from "./ticks.js";
 import { count, counted, duration, effect, hold, stateBadge, stateOf, timelineOf, token, unreached } from "./words.js";
 
@@ -56,7 +57,7 @@ export async function queuePage(context) {
     claims.length > 0 && h("div", { className: "queue" }, table(["Waiting", "Claim", "Why it waits", "What would free it", ""], claims.map((waiting) => row(waiting, many, context)))),
     claims.length === 0 && !page.unreached && nothing(page.total, filter, who, elsewhere),
     pager(cursor && link(href("queue", filter), "← Longest waiting"), page.nextCursor && link(href("queue", { ...filter, cursor: page.nextCursor }), "Next page →")),
-    claims.length > 0 && downloadButton("Download as CSV", "waiting.csv", [...claimColumns, "why", "remedy"], () => allWaiting(call, query)),
+    claims.length > 0 && downloadButton("Download as CSV", "waiting.csv", [...waitingColumns, ...answerColumns], () => allWaiting(call, query)),
   ];
 }
 
@@ -65,7 +66,7 @@ async function allWaiting(call, query) {
   const rows = [];
   for await (const { claims = [], unreached: silent } of waitingPages(call, query)) {
     if (silent) throw new Error("some partitions do not answer");
-    rows.push(...claims.map(({ claim, why, remedy }) => [...claimCells(claim), why ?? "", remedy ?? ""]));
+    rows.push(...claims.map(({ claim, why, remedy }) => [...claimCells(claim), why ?? "", remedy ?? "", ...answerColumns.map(() => "")]));
   }
   return rows;
 }

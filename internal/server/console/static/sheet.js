@@ -4,7 +4,10 @@
 
 export const mostRows = 5000;
 export const mostBytes = 2 << 20;
-const columns = ["token", "outcome", "receipt", "amount", "note"];
+/** The queue's own file has both lists, with the second left empty for a person to fill in. */
+export const waitingColumns = ["claimed", "task", "token", "provider", "kind", "subject", "state", "purpose", "claimed_amount", "currency", "key", "why", "remedy"];
+export const answerColumns = ["outcome", "receipt", "amount", "note"];
+const columns = ["token", ...answerColumns];
 const separators = ["\t", ";", ",", "|"];
 const outcomes = ["EXISTS", "BARRED", "ENDED", "CANCELLED", "KEPT"];
 
@@ -50,7 +53,7 @@ function readTable(lines) {
     const other = headers.find(({ cells }) => cells.map(columnName).join() !== names.join());
     if (other) throw new Error(`Line ${other.line} is a second header, with other columns. Give each table a list of its own.`);
     const filled = records.filter((record) => !headers.includes(record) && record.cells.some((cell) => cell !== ""));
-    return { rows: [...rowsAbove(lines.slice(0, at), separator), ...filled.map((record) => readRow(record, names))], unread: names.filter((n) => n !== "" && !columns.includes(n)) };
+    return { rows: [...rowsAbove(lines.slice(0, at), separator), ...filled.map((record) => readRow(record, names))], unread: names.filter((n) => n !== "" && !columns.includes(n) && !waitingColumns.includes(n)) };
   }
   return undefined;
 }

@@ -4,6 +4,7 @@ import { ApiError, whoami } from "./api.js";
 import { empty, field, form, h, href, line, link, muted, name, nodes, notice, table, visit } from "./dom.js";
 import { downloadButton } from "./download.js";
 import { surveyPages } from "./pages.js";
+import { preventedSection, preventionRule } from "./prevented.js";
 import { count, counted, moment } from "./words.js";
 
 const hourMs = 3_600_000;
@@ -12,7 +13,7 @@ const figures = /** @type {const} */ (["paid", "pending", "held", "refunded", "e
 
 /** @typedef {{provider: string, fromMs: number, toMs: number, allowPartial: boolean}} Period */
 /** @typedef {{provider: string, kind: string, currency: string, sums: bigint[]}} Total */
-/** @typedef {{period: Period, readAtMs: number, totals: Total[], entries: number, erased: number, unsettled: number}} Report */
+/** @typedef {{period: Period, readAtMs: number, totals: Total[], entries: number, prevented: number, erased: number, unsettled: number}} Report */
 
 /** @param {Context} context */
 export function spendingPage(context) {
@@ -59,7 +60,7 @@ async function addUp({ call, namespace }, asked) {
   const period = { ...asked, toMs: Math.max(Math.min(asked.toMs || Infinity, nowMs + 1), asked.fromMs + 1) };
   /** @type {Map<string, Total>} */
   const totals = new Map();
-  let [entries, erased, unsettled] = [0, 0, 0];
+  let [entries, prevented, erased, unsettled] = [0, 0, 0, 0];
   for await (const page of pagesWhileShown(call, period)) {
     erased += Number(page.erasedTasks ?? 0);
     unsettled += Number(page.unsettledCalls ?? 0);
@@ -67,9 +68,10 @@ async function addUp({ call, namespace }, asked) {
       const key = JSON.stringify([provider, kind, currency]);
       totals.set(key, { provider, kind, currency, sums: figures.map((figure, i) => (totals.get(key)?.sums[i] ?? 0n) + BigInt(more[figure] ?? 0)) });
       entries += Number(more.entries ?? 0);
+      prevented += Number(more.duplicatesPrevented ?? 0);
     }
   }
-  return { period, readAtMs: nowMs, totals: [...totals].sort(([a], [b]) => a.localeCompare(b)).map(([, total]) => total), entries, erased, unsettled };
+  return { period, readAtMs: nowMs, totals: [...totals].sort(([a], [b]) => a.localeCompare(b)).map(([, total]) => total), entries, prevented, erased, unsettled };
 }
 
 /** @param {Report} report */
@@ -83,31 +85,41 @@ function resultsOf(report, who, call) {
   const { totals, period, readAtMs, erased, unsettled } = report;
   if (totals.length === 0) return empty("No entries", "None is on record for the period", who.choosesNamespace && [" in the namespace ", name(who.namespace)],
     period.provider && [" at ", name(period.provider), ". Names must match exactly"], ".");
-  const { day } = moment(String(period.fromMs));
+  const file = (/** @type {string} */ list) => fileName(list, who.namespace, period);
   const coverage = [...[period.fromMs, period.toMs, readAtMs].map((ms) => new Date(ms).toISOString()), BigInt(erased), BigInt(unsettled)];
   return [
-    table(["Provider", "Kind", "Currency", "Paid", "Of paid, pending", "Held", "Refunded", "Entries", "Kept by reruns"], totals.map((t) => [name(t.provider), name(t.kind), name(t.currency), ...t.sums.map(count)])),
-    h("p", {}, muted(`Until ${moment(String(period.toMs)).full}. Amounts are in minor units. Refunds and cancellations have been taken off what is paid. A pending call may still fail. `,
-      "A rerun is a retry, or a resumption after a pause. Refusals, and other steps that were handed an effect, are not counted as kept.")),
-    downloadButton("Download the totals", `spending-${day}.csv`,
-      ["provider", "currency", "paid", "held", "refunded", "entries", "kept_by_reruns", "kind", "from", "to", "read_at", "erased_tasks_left_out", "unsettled_calls", "pending"],
-      () => totals.map(({ provider, currency, kind, sums: [paid = 0n, pending = 0n, ...rest] }) => [provider, currency, paid, ...rest, kind, ...coverage, pending])),
-    downloadButton("Download the entries", `entries-${day}.csv`, ["time", "task", "token", "provider", "kind", "purpose", "currency", "paid", "held", "refunded", "by"],
-      () => entriesOf(call, report)),
+    table(["Provider", "Kind", "Currency", "Paid", "Of paid, pending", "Held", "Refunded", "Entries", "Duplicates prevented"], totals.map((t) => [name(t.provider), name(t.kind), name(t.currency), ...t.sums.map(count)])),
+    h("p", {}, muted(`Until ${moment(String(period.toMs)).full}. Amounts are in minor units. Refunds and cancellations have been taken off what is paid. A pending call may still fail.`)),
+    h("p", {}, muted(preventionRule)),
+    downloadButton("Download the totals", file("spending"),
+      ["provider", "currency", "paid", "held", "refunded", "entries", "duplicates_prevented", "kind", "from", "to", "read_at", "erased_tasks_left_out", "unsettled_calls", "pending", "namespace"],
+      () => totals.map(({ provider, currency, kind, sums: [paid = 0n, pending = 0n, ...rest] }) => [provider, currency, paid, ...rest, kind, ...coverage, pending, who.namespace])),
+    downloadButton("Download the entries", file("entries"), ["time", "task", "token", "provider", "kind", "purpose", "currency", "paid", "held", "refunded", "by"],
+      async () => (await eventsOf(call, { ...period, withEntries: true }, report.entries)).map(entryCells)),
+    report.prevented > 0 && preventedSection(() => eventsOf(call, { ...period, withPrevented: true }, report.prevented), file("prevented"), who.namespace),
   ];
 }
 
-/** @param {Call} call @param {Report} report */
-async function entriesOf(call, report) {
-  /** @type {SpentEntry[]} */
-  const entries = [];
-  for await (const page of pagesWhileShown(call, { ...report.period, withEntries: true })) {
-    for (const entry of page.entries ?? []) entries.push(entry);
-    if (entries.length > mostEntries) throw new Error(`there are more than ${count(mostEntries)}; use intentledger spending --entries --csv`);
-  }
-  if (entries.length !== report.entries) throw new Error("the entries on record are no longer those of these totals. Add up again.");
-  return entries.sort((a, b) => Number(a.atMs) - Number(b.atMs)).map((e) => [
-    new Date(Number(e.atMs)).toISOString(), e.task, e.part ?? e.token, e.provider, e.intentKind, (e.purpose ?? "opening").replace("PURPOSE_", "").toLowerCase(),
-    e.currency ?? "", BigInt(e.paid ?? 0), BigInt(e.held ?? 0), BigInt(e.refunded ?? 0), e.actor ?? "",
-  ]);
+/** Such as spending_travel_bank_2030-05-01T0000_2030-06-01T0000.csv. @param {string} list @param {string} namespace @param {Period} period */
+function fileName(list, namespace, { provider, fromMs, toMs }) {
+  const times = [fromMs, toMs].map((ms) => new Date(ms).toISOString().slice(0, 16).replace(":", ""));
+  return `${[list, namespace, provider || "all-providers", ...times].map(encodeURIComponent).join("_")}.csv`;
 }
+
+/** Oldest first. @param {Call} call @param {object} query @param {number} expected What the totals have counted. */
+async function eventsOf(call, query, expected) {
+  /** @type {SpentEntry[]} */
+  const events = [];
+  for await (const page of pagesWhileShown(call, query)) {
+    for (const event of page.entries ?? []) events.push(event);
+    if (events.length > mostEntries) throw new Error(`there are more than ${count(mostEntries)}; use intentledger spending --csv, with --entries or --prevented`);
+  }
+  if (events.length !== expected) throw new Error("the entries on record are no longer those of these totals. Add up again.");
+  return events.sort((a, b) => Number(a.atMs) - Number(b.atMs));
+}
+
+/** @param {SpentEntry} e */
+const entryCells = (e) => [
+  new Date(Number(e.atMs)).toISOString(), e.task, e.part ?? e.token, e.provider, e.intentKind, (e.purpose ?? "opening").replace("PURPOSE_", "").toLowerCase(),
+  e.currency ?? "", BigInt(e.paid ?? 0), BigInt(e.held ?? 0), BigInt(e.refunded ?? 0), e.actor ?? "",
+];

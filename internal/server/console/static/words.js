@@ -119,7 +119,7 @@ export function saleWords({ amount, amountUnknown, part }) {
 /** The amount that a finding about the claim states: with a purpose the call's own, without its sign. @param {Claim | undefined} claim */
 export const ownAmount = (claim) => BigInt((claim?.part?.stated ? claim.part.amount?.replace("-", "") : claim?.amount) ?? 0);
 
-/** @param {Claim} claim @param {string} [ns] The claim's namespace, if the address may have changed since it was read. */
+/** @param {{task: string, token: string}} claim @param {string} [ns] The claim's namespace, if the address may have changed since it was read. */
 export const timelineOf = (claim, ns = chosenNamespace()) => href("task", { ns, name: claim.task, claim: claim.token });
 
 /** A task's name, and for a key that has several namespaces its own. @param {string} task @param {Identity} who */

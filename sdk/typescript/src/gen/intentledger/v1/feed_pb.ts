@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file intentledger/v1/feed.proto.
  */
 export const file_intentledger_v1_feed: GenFile = /*@__PURE__*/
-  fileDesc("ChppbnRlbnRsZWRnZXIvdjEvZmVlZC5wcm90bxIPaW50ZW50bGVkZ2VyLnYxIiEKDlNldEZlZWRSZXF1ZXN0Eg8KB2tlZXBfbXMYASABKAQiEQoPU2V0RmVlZFJlc3BvbnNlIkEKClN0b3JlZEZlZWQSEQoJbmFtZXNwYWNlGAEgASgJEg8KB2tlZXBfbXMYAiABKAQSDwoHdmVyc2lvbhgDIAEoBCIyCg9SZWFkRmVlZFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg8KB3dhaXRfbXMYAiABKA0idAoQUmVhZEZlZWRSZXNwb25zZRIqCgZldmVudHMYASADKAsyGi5pbnRlbnRsZWRnZXIudjEuRmVlZEV2ZW50Eg4KBmN1cnNvchgCIAEoCRIRCgljYXVnaHRfdXAYAyABKAgSEQoJdW5yZWFjaGVkGAQgAygNIrwECglGZWVkRXZlbnQSJwoEa2luZBgBIAEoDjIZLmludGVudGxlZGdlci52MS5GZWVkS2luZBIMCgR0YXNrGAIgASgJEgoKAmlkGAMgASgEEg0KBWF0X21zGAQgASgDEg0KBXRva2VuGAUgASgJEhAKCHByb3ZpZGVyGAYgASgJEhMKC2ludGVudF9raW5kGAcgASgJEioKBXN0YXRlGAggASgOMhsuaW50ZW50bGVkZ2VyLnYxLkNsYWltU3RhdGUSDgoGYW1vdW50GAkgASgDEhAKCGN1cnJlbmN5GAogASgJEg4KBmJ1ZGdldBgLIAEoCRIPCgdwZW5kaW5nGBAgASgIEi0KCmxvb3NlX2VuZHMYESADKA4yGS5pbnRlbnRsZWRnZXIudjEuTG9vc2VFbmQSDAoEcGFpZBgMIAEoAxIMCgRoZWxkGBIgASgDEhAKCHJlZnVuZGVkGBMgASgDEikKB3B1cnBvc2UYDSABKA4yGC5pbnRlbnRsZWRnZXIudjEuUHVycG9zZRInCgZzb3VyY2UYDiABKA4yFy5pbnRlbnRsZWRnZXIudjEuU291cmNlEgsKA2tleRgUIAEoCRIMCgRwYXJ0GBUgASgJEgwKBHNhbGUYFiABKAkSEAoIYWNjb3VudHMYbiADKAkSDgoGa2V5X2lkGA8gASgHEg0KBWFjdG9yGBcgASgJEi0KBnJlYXNvbhgYIAEoDjIdLmludGVudGxlZGdlci52MS5SZXBsYXlSZWFzb24qgQEKCEZlZWRLaW5kEhkKFUZFRURfS0lORF9VTlNQRUNJRklFRBAAEhMKD0ZFRURfS0lORF9DTEFJTRABEhQKEEZFRURfS0lORF9FUkFTRUQQAhIXChNGRUVEX0tJTkRfUkVQTEFZSU5HEAMSFgoSRkVFRF9LSU5EX1JFUExBWUVEEAQqewoMUmVwbGF5UmVhc29uEh0KGVJFUExBWV9SRUFTT05fVU5TUEVDSUZJRUQQABIVChFSRVBMQVlfUkVBU09OX05FVxABEhkKFVJFUExBWV9SRUFTT05fRVhQSVJFRBACEhoKFlJFUExBWV9SRUFTT05fUkVTVE9SRUQQA0IrWilpbnRlbnRsZWRnZXIvYXBpL2ludGVudGxlZGdlci92MTtsZWRnZXJ2MWIGcHJvdG8z", [file_intentledger_v1_ledger, file_intentledger_v1_money]);
+  fileDesc("ChppbnRlbnRsZWRnZXIvdjEvZmVlZC5wcm90bxIPaW50ZW50bGVkZ2VyLnYxIiEKDlNldEZlZWRSZXF1ZXN0Eg8KB2tlZXBfbXMYASABKAQiEQoPU2V0RmVlZFJlc3BvbnNlIkEKClN0b3JlZEZlZWQSEQoJbmFtZXNwYWNlGAEgASgJEg8KB2tlZXBfbXMYAiABKAQSDwoHdmVyc2lvbhgDIAEoBCIyCg9SZWFkRmVlZFJlcXVlc3QSDgoGY3Vyc29yGAEgASgJEg8KB3dhaXRfbXMYAiABKA0idAoQUmVhZEZlZWRSZXNwb25zZRIqCgZldmVudHMYASADKAsyGi5pbnRlbnRsZWRnZXIudjEuRmVlZEV2ZW50Eg4KBmN1cnNvchgCIAEoCRIRCgljYXVnaHRfdXAYAyABKAgSEQoJdW5yZWFjaGVkGAQgAygNIu0ECglGZWVkRXZlbnQSJwoEa2luZBgBIAEoDjIZLmludGVudGxlZGdlci52MS5GZWVkS2luZBIMCgR0YXNrGAIgASgJEgoKAmlkGAMgASgEEg0KBWF0X21zGAQgASgDEg0KBXRva2VuGAUgASgJEhAKCHByb3ZpZGVyGAYgASgJEhMKC2ludGVudF9raW5kGAcgASgJEioKBXN0YXRlGAggASgOMhsuaW50ZW50bGVkZ2VyLnYxLkNsYWltU3RhdGUSDgoGYW1vdW50GAkgASgDEhAKCGN1cnJlbmN5GAogASgJEg4KBmJ1ZGdldBgLIAEoCRIPCgdwZW5kaW5nGBAgASgIEi0KCmxvb3NlX2VuZHMYESADKA4yGS5pbnRlbnRsZWRnZXIudjEuTG9vc2VFbmQSDAoEcGFpZBgMIAEoAxIMCgRoZWxkGBIgASgDEhAKCHJlZnVuZGVkGBMgASgDEikKB3B1cnBvc2UYDSABKA4yGC5pbnRlbnRsZWRnZXIudjEuUHVycG9zZRInCgZzb3VyY2UYDiABKA4yFy5pbnRlbnRsZWRnZXIudjEuU291cmNlEgsKA2tleRgUIAEoCRIMCgRwYXJ0GBUgASgJEgwKBHNhbGUYFiABKAkSEAoIYWNjb3VudHMYbiADKAkSDgoGa2V5X2lkGA8gASgHEg0KBWFjdG9yGBcgASgJEi0KBnJlYXNvbhgYIAEoDjIdLmludGVudGxlZGdlci52MS5SZXBsYXlSZWFzb24SLwoKcHJldmVudGlvbhgZIAEoDjIbLmludGVudGxlZGdlci52MS5QcmV2ZW50aW9uKpoBCghGZWVkS2luZBIZChVGRUVEX0tJTkRfVU5TUEVDSUZJRUQQABITCg9GRUVEX0tJTkRfQ0xBSU0QARIUChBGRUVEX0tJTkRfRVJBU0VEEAISFwoTRkVFRF9LSU5EX1JFUExBWUlORxADEhYKEkZFRURfS0lORF9SRVBMQVlFRBAEEhcKE0ZFRURfS0lORF9QUkVWRU5URUQQZCrGAQoKUHJldmVudGlvbhIaChZQUkVWRU5USU9OX1VOU1BFQ0lGSUVEEAASGwoXUFJFVkVOVElPTl9SRVRSWV9IQU5ERUQQARIcChhQUkVWRU5USU9OX1JFVFJZX1JFRlVTRUQQAhIgChxQUkVWRU5USU9OX09USEVSX1NURVBfSEFOREVEEAMSIQodUFJFVkVOVElPTl9PVEhFUl9TVEVQX1JFRlVTRUQQBBIcChhQUkVWRU5USU9OX0ZJTklTSEVEX1NURVAQBSp7CgxSZXBsYXlSZWFzb24SHQoZUkVQTEFZX1JFQVNPTl9VTlNQRUNJRklFRBAAEhUKEVJFUExBWV9SRUFTT05fTkVXEAESGQoVUkVQTEFZX1JFQVNPTl9FWFBJUkVEEAISGgoWUkVQTEFZX1JFQVNPTl9SRVNUT1JFRBADQitaKWludGVudGxlZGdlci9hcGkvaW50ZW50bGVkZ2VyL3YxO2xlZGdlcnYxYgZwcm90bzM", [file_intentledger_v1_ledger, file_intentledger_v1_money]);
 
 /**
  * @generated from message intentledger.v1.SetFeedRequest
@@ -293,6 +293,13 @@ export type FeedEvent = Message<"intentledger.v1.FeedEvent"> & {
    * @generated from field: intentledger.v1.ReplayReason reason = 24;
    */
   reason: ReplayReason;
+
+  /**
+   * With PREVENTED.
+   *
+   * @generated from field: intentledger.v1.Prevention prevention = 25;
+   */
+  prevention: Prevention;
 };
 
 /**
@@ -338,6 +345,13 @@ export enum FeedKind {
    * @generated from enum value: FEED_KIND_REPLAYED = 4;
    */
   REPLAYED = 4,
+
+  /**
+   * The claim's effect has stopped a duplicate. Only ListSpending shows these.
+   *
+   * @generated from enum value: FEED_KIND_PREVENTED = 100;
+   */
+  PREVENTED = 100,
 }
 
 /**
@@ -345,6 +359,57 @@ export enum FeedKind {
  */
 export const FeedKindSchema: GenEnum<FeedKind> = /*@__PURE__*/
   enumDesc(file_intentledger_v1_feed, 0);
+
+/**
+ * How a duplicate was prevented. docs/search.md has the rule.
+ *
+ * @generated from enum intentledger.v1.Prevention
+ */
+export enum Prevention {
+  /**
+   * @generated from enum value: PREVENTION_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * A retry asked for the effect again, and was handed it.
+   *
+   * @generated from enum value: PREVENTION_RETRY_HANDED = 1;
+   */
+  RETRY_HANDED = 1,
+
+  /**
+   * A retry asked for something else in its place.
+   *
+   * @generated from enum value: PREVENTION_RETRY_REFUSED = 2;
+   */
+  RETRY_REFUSED = 2,
+
+  /**
+   * These two are the same for another step than the one that made it.
+   *
+   * @generated from enum value: PREVENTION_OTHER_STEP_HANDED = 3;
+   */
+  OTHER_STEP_HANDED = 3,
+
+  /**
+   * @generated from enum value: PREVENTION_OTHER_STEP_REFUSED = 4;
+   */
+  OTHER_STEP_REFUSED = 4,
+
+  /**
+   * Its step had finished, and came again.
+   *
+   * @generated from enum value: PREVENTION_FINISHED_STEP = 5;
+   */
+  FINISHED_STEP = 5,
+}
+
+/**
+ * Describes the enum intentledger.v1.Prevention.
+ */
+export const PreventionSchema: GenEnum<Prevention> = /*@__PURE__*/
+  enumDesc(file_intentledger_v1_feed, 1);
 
 /**
  * @generated from enum intentledger.v1.ReplayReason
@@ -381,5 +446,5 @@ export enum ReplayReason {
  * Describes the enum intentledger.v1.ReplayReason.
  */
 export const ReplayReasonSchema: GenEnum<ReplayReason> = /*@__PURE__*/
-  enumDesc(file_intentledger_v1_feed, 1);
+  enumDesc(file_intentledger_v1_feed, 2);
 

@@ -19,7 +19,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file intentledger/v1/search.proto.
  */
 export const file_intentledger_v1_search: GenFile = /*@__PURE__*/
-  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvc2VhcmNoLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiHQoPU2V0SW5kZXhSZXF1ZXN0EgoKAm9uGAEgASgIIhIKEFNldEluZGV4UmVzcG9uc2UiMwoTU2VhcmNoQ2xhaW1zUmVxdWVzdBIMCgR0ZXh0GAEgASgJEg4KBmN1cnNvchgCIAEoCSJmChRTZWFyY2hDbGFpbXNSZXNwb25zZRImCgZjbGFpbXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SEwoLbmV4dF9jdXJzb3IYAiABKAkSEQoJdW5yZWFjaGVkGAMgAygNIoQBChNMaXN0U3BlbmRpbmdSZXF1ZXN0EhAKCHByb3ZpZGVyGAEgASgJEg8KB2Zyb21fbXMYAiABKAMSDQoFdG9fbXMYAyABKAMSFAoMd2l0aF9lbnRyaWVzGAQgASgIEg4KBmN1cnNvchgFIAEoCRIVCg1hbGxvd19wYXJ0aWFsGAYgASgIIscBChRMaXN0U3BlbmRpbmdSZXNwb25zZRIpCgZ0b3RhbHMYASADKAsyGS5pbnRlbnRsZWRnZXIudjEuU3BlbmRpbmcSKwoHZW50cmllcxgCIAMoCzIaLmludGVudGxlZGdlci52MS5GZWVkRXZlbnQSEwoLbmV4dF9jdXJzb3IYAyABKAkSEQoJdW5yZWFjaGVkGAQgAygNEhUKDGVyYXNlZF90YXNrcxi+ASABKAQSGAoPdW5zZXR0bGVkX2NhbGxzGL8BIAEoBCKqAQoIU3BlbmRpbmcSEAoIcHJvdmlkZXIYASABKAkSDAoEa2luZBgIIAEoCRIQCghjdXJyZW5jeRgCIAEoCRIMCgRwYWlkGAMgASgDEgwKBGhlbGQYBCABKAMSEAoIcmVmdW5kZWQYBSABKAMSDwoHZW50cmllcxgGIAEoBBIPCgdwZW5kaW5nGAkgASgDEhwKFGR1cGxpY2F0ZXNfcHJldmVudGVkGAcgASgEQitaKWludGVudGxlZGdlci9hcGkvaW50ZW50bGVkZ2VyL3YxO2xlZGdlcnYxYgZwcm90bzM", [file_intentledger_v1_feed, file_intentledger_v1_ledger]);
+  fileDesc("ChxpbnRlbnRsZWRnZXIvdjEvc2VhcmNoLnByb3RvEg9pbnRlbnRsZWRnZXIudjEiHQoPU2V0SW5kZXhSZXF1ZXN0EgoKAm9uGAEgASgIIhIKEFNldEluZGV4UmVzcG9uc2UiMwoTU2VhcmNoQ2xhaW1zUmVxdWVzdBIMCgR0ZXh0GAEgASgJEg4KBmN1cnNvchgCIAEoCSJmChRTZWFyY2hDbGFpbXNSZXNwb25zZRImCgZjbGFpbXMYASADKAsyFi5pbnRlbnRsZWRnZXIudjEuQ2xhaW0SEwoLbmV4dF9jdXJzb3IYAiABKAkSEQoJdW5yZWFjaGVkGAMgAygNIpwBChNMaXN0U3BlbmRpbmdSZXF1ZXN0EhAKCHByb3ZpZGVyGAEgASgJEg8KB2Zyb21fbXMYAiABKAMSDQoFdG9fbXMYAyABKAMSFAoMd2l0aF9lbnRyaWVzGAQgASgIEg4KBmN1cnNvchgFIAEoCRIVCg1hbGxvd19wYXJ0aWFsGAYgASgIEhYKDndpdGhfcHJldmVudGVkGAcgASgIIscBChRMaXN0U3BlbmRpbmdSZXNwb25zZRIpCgZ0b3RhbHMYASADKAsyGS5pbnRlbnRsZWRnZXIudjEuU3BlbmRpbmcSKwoHZW50cmllcxgCIAMoCzIaLmludGVudGxlZGdlci52MS5GZWVkRXZlbnQSEwoLbmV4dF9jdXJzb3IYAyABKAkSEQoJdW5yZWFjaGVkGAQgAygNEhUKDGVyYXNlZF90YXNrcxi+ASABKAQSGAoPdW5zZXR0bGVkX2NhbGxzGL8BIAEoBCKqAQoIU3BlbmRpbmcSEAoIcHJvdmlkZXIYASABKAkSDAoEa2luZBgIIAEoCRIQCghjdXJyZW5jeRgCIAEoCRIMCgRwYWlkGAMgASgDEgwKBGhlbGQYBCABKAMSEAoIcmVmdW5kZWQYBSABKAMSDwoHZW50cmllcxgGIAEoBBIPCgdwZW5kaW5nGAkgASgDEhwKFGR1cGxpY2F0ZXNfcHJldmVudGVkGAcgASgEQitaKWludGVudGxlZGdlci9hcGkvaW50ZW50bGVkZ2VyL3YxO2xlZGdlcnYxYgZwcm90bzM", [file_intentledger_v1_feed, file_intentledger_v1_ledger]);
 
 /**
  * @generated from message intentledger.v1.SetIndexRequest
@@ -149,6 +149,11 @@ export type ListSpendingRequest = Message<"intentledger.v1.ListSpendingRequest">
    * @generated from field: bool allow_partial = 6;
    */
   allowPartial: boolean;
+
+  /**
+   * @generated from field: bool with_prevented = 7;
+   */
+  withPrevented: boolean;
 };
 
 /**
@@ -172,7 +177,7 @@ export type ListSpendingResponse = Message<"intentledger.v1.ListSpendingResponse
   totals: Spending[];
 
   /**
-   * With with_entries.
+   * With with_entries, and those of the kind PREVENTED with with_prevented.
    *
    * @generated from field: repeated intentledger.v1.FeedEvent entries = 2;
    */
@@ -262,8 +267,7 @@ export type Spending = Message<"intentledger.v1.Spending"> & {
   pending: bigint;
 
   /**
-   * How often a step that ran again, as a retry or after a pause, kept an earlier attempt's effect. That is not every duplicate
-   * that was prevented: it leaves out refusals, other steps that were handed the effect, and redeliveries of a finished step.
+   * The calls and finished steps that were stopped, since an effect stood in their place. docs/search.md has the rule.
    *
    * @generated from field: uint64 duplicates_prevented = 7;
    */

@@ -207,7 +207,7 @@ class ReadFeedResponse(Message[_ReadFeedResponseFields]):
         caught_up: bool
         unreached: list[int]
 
-_FeedEventFields: TypeAlias = Literal["kind", "task", "id", "at_ms", "token", "provider", "intent_kind", "state", "amount", "currency", "budget", "pending", "loose_ends", "paid", "held", "refunded", "purpose", "source", "key", "part", "sale", "accounts", "key_id", "actor", "reason"]
+_FeedEventFields: TypeAlias = Literal["kind", "task", "id", "at_ms", "token", "provider", "intent_kind", "state", "amount", "currency", "budget", "pending", "loose_ends", "paid", "held", "refunded", "purpose", "source", "key", "part", "sale", "accounts", "key_id", "actor", "reason", "prevention"]
 
 class FeedEvent(Message[_FeedEventFields]):
     """
@@ -334,9 +334,15 @@ class FeedEvent(Message[_FeedEventFields]):
             ```proto
             intentledger.v1.ReplayReason reason = 24;
             ```
+        prevention:
+            With PREVENTED.
+
+            ```proto
+            intentledger.v1.Prevention prevention = 25;
+            ```
     """
 
-    __slots__ = ("kind", "task", "id", "at_ms", "token", "provider", "intent_kind", "state", "amount", "currency", "budget", "pending", "loose_ends", "paid", "held", "refunded", "purpose", "source", "key", "part", "sale", "accounts", "key_id", "actor", "reason")
+    __slots__ = ("kind", "task", "id", "at_ms", "token", "provider", "intent_kind", "state", "amount", "currency", "budget", "pending", "loose_ends", "paid", "held", "refunded", "purpose", "source", "key", "part", "sale", "accounts", "key_id", "actor", "reason", "prevention")
 
     if TYPE_CHECKING:
 
@@ -368,6 +374,7 @@ class FeedEvent(Message[_FeedEventFields]):
             key_id: int = 0,
             actor: str = "",
             reason: ReplayReason | None = None,
+            prevention: Prevention | None = None,
         ) -> None:
             pass
 
@@ -396,6 +403,7 @@ class FeedEvent(Message[_FeedEventFields]):
         key_id: int
         actor: str
         reason: ReplayReason
+        prevention: Prevention
 
 class FeedKind(Enum):
     """
@@ -432,6 +440,12 @@ class FeedKind(Enum):
             ```proto
             FEED_KIND_REPLAYED = 4
             ```
+        PREVENTED:
+            The claim's effect has stopped a duplicate. Only ListSpending shows these.
+
+            ```proto
+            FEED_KIND_PREVENTED = 100
+            ```
     """
 
     UNSPECIFIED = 0
@@ -439,6 +453,57 @@ class FeedKind(Enum):
     ERASED = 2
     REPLAYING = 3
     REPLAYED = 4
+    PREVENTED = 100
+
+class Prevention(Enum):
+    """
+    How a duplicate was prevented. docs/search.md has the rule.
+
+    ```proto
+    enum intentledger.v1.Prevention
+    ```
+
+    Attributes:
+        UNSPECIFIED:
+            ```proto
+            PREVENTION_UNSPECIFIED = 0
+            ```
+        RETRY_HANDED:
+            A retry asked for the effect again, and was handed it.
+
+            ```proto
+            PREVENTION_RETRY_HANDED = 1
+            ```
+        RETRY_REFUSED:
+            A retry asked for something else in its place.
+
+            ```proto
+            PREVENTION_RETRY_REFUSED = 2
+            ```
+        OTHER_STEP_HANDED:
+            These two are the same for another step than the one that made it.
+
+            ```proto
+            PREVENTION_OTHER_STEP_HANDED = 3
+            ```
+        OTHER_STEP_REFUSED:
+            ```proto
+            PREVENTION_OTHER_STEP_REFUSED = 4
+            ```
+        FINISHED_STEP:
+            Its step had finished, and came again.
+
+            ```proto
+            PREVENTION_FINISHED_STEP = 5
+            ```
+    """
+
+    UNSPECIFIED = 0
+    RETRY_HANDED = 1
+    RETRY_REFUSED = 2
+    OTHER_STEP_HANDED = 3
+    OTHER_STEP_REFUSED = 4
+    FINISHED_STEP = 5
 
 class ReplayReason(Enum):
     """
@@ -478,7 +543,7 @@ class ReplayReason(Enum):
 
 
 _DESC = file_desc(
-    b'\n\x1aintentledger/v1/feed.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto")\n\x0eSetFeedRequest\x12\x17\n\x07keep_ms\x18\x01 \x01(\x04R\x06keepMs"\x11\n\x0fSetFeedResponse"]\n\nStoredFeed\x12\x1c\n\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n\x07keep_ms\x18\x02 \x01(\x04R\x06keepMs\x12\x18\n\x07version\x18\x03 \x01(\x04R\x07version"B\n\x0fReadFeedRequest\x12\x16\n\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs"\x99\x01\n\x10ReadFeedResponse\x122\n\x06events\x18\x01 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x06events\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1b\n\tcaught_up\x18\x03 \x01(\x08R\x08caughtUp\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached"\xfc\x05\n\tFeedEvent\x12-\n\x04kind\x18\x01 \x01(\x0e2\x19.intentledger.v1.FeedKindR\x04kind\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x0e\n\x02id\x18\x03 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12\x14\n\x05token\x18\x05 \x01(\tR\x05token\x12\x1a\n\x08provider\x18\x06 \x01(\tR\x08provider\x12\x1f\n\x0bintent_kind\x18\x07 \x01(\tR\nintentKind\x121\n\x05state\x18\x08 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x16\n\x06amount\x18\t \x01(\x03R\x06amount\x12\x1a\n\x08currency\x18\n \x01(\tR\x08currency\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x18\n\x07pending\x18\x10 \x01(\x08R\x07pending\x128\n\nloose_ends\x18\x11 \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x12\n\x04paid\x18\x0c \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x12 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x13 \x01(\x03R\x08refunded\x122\n\x07purpose\x18\r \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12/\n\x06source\x18\x0e \x01(\x0e2\x17.intentledger.v1.SourceR\x06source\x12\x10\n\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n\x04part\x18\x15 \x01(\tR\x04part\x12\x12\n\x04sale\x18\x16 \x01(\tR\x04sale\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x15\n\x06key_id\x18\x0f \x01(\x07R\x05keyId\x12\x14\n\x05actor\x18\x17 \x01(\tR\x05actor\x125\n\x06reason\x18\x18 \x01(\x0e2\x1d.intentledger.v1.ReplayReasonR\x06reason*\x81\x01\n\x08FeedKind\x12\x19\n\x15FEED_KIND_UNSPECIFIED\x10\x00\x12\x13\n\x0fFEED_KIND_CLAIM\x10\x01\x12\x14\n\x10FEED_KIND_ERASED\x10\x02\x12\x17\n\x13FEED_KIND_REPLAYING\x10\x03\x12\x16\n\x12FEED_KIND_REPLAYED\x10\x04*{\n\x0cReplayReason\x12\x1d\n\x19REPLAY_REASON_UNSPECIFIED\x10\x00\x12\x15\n\x11REPLAY_REASON_NEW\x10\x01\x12\x19\n\x15REPLAY_REASON_EXPIRED\x10\x02\x12\x1a\n\x16REPLAY_REASON_RESTORED\x10\x03B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1aintentledger/v1/feed.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto")\n\x0eSetFeedRequest\x12\x17\n\x07keep_ms\x18\x01 \x01(\x04R\x06keepMs"\x11\n\x0fSetFeedResponse"]\n\nStoredFeed\x12\x1c\n\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n\x07keep_ms\x18\x02 \x01(\x04R\x06keepMs\x12\x18\n\x07version\x18\x03 \x01(\x04R\x07version"B\n\x0fReadFeedRequest\x12\x16\n\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs"\x99\x01\n\x10ReadFeedResponse\x122\n\x06events\x18\x01 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x06events\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1b\n\tcaught_up\x18\x03 \x01(\x08R\x08caughtUp\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached"\xb9\x06\n\tFeedEvent\x12-\n\x04kind\x18\x01 \x01(\x0e2\x19.intentledger.v1.FeedKindR\x04kind\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x0e\n\x02id\x18\x03 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12\x14\n\x05token\x18\x05 \x01(\tR\x05token\x12\x1a\n\x08provider\x18\x06 \x01(\tR\x08provider\x12\x1f\n\x0bintent_kind\x18\x07 \x01(\tR\nintentKind\x121\n\x05state\x18\x08 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x16\n\x06amount\x18\t \x01(\x03R\x06amount\x12\x1a\n\x08currency\x18\n \x01(\tR\x08currency\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x18\n\x07pending\x18\x10 \x01(\x08R\x07pending\x128\n\nloose_ends\x18\x11 \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x12\n\x04paid\x18\x0c \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x12 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x13 \x01(\x03R\x08refunded\x122\n\x07purpose\x18\r \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12/\n\x06source\x18\x0e \x01(\x0e2\x17.intentledger.v1.SourceR\x06source\x12\x10\n\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n\x04part\x18\x15 \x01(\tR\x04part\x12\x12\n\x04sale\x18\x16 \x01(\tR\x04sale\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x15\n\x06key_id\x18\x0f \x01(\x07R\x05keyId\x12\x14\n\x05actor\x18\x17 \x01(\tR\x05actor\x125\n\x06reason\x18\x18 \x01(\x0e2\x1d.intentledger.v1.ReplayReasonR\x06reason\x12;\n\nprevention\x18\x19 \x01(\x0e2\x1b.intentledger.v1.PreventionR\nprevention*\x9a\x01\n\x08FeedKind\x12\x19\n\x15FEED_KIND_UNSPECIFIED\x10\x00\x12\x13\n\x0fFEED_KIND_CLAIM\x10\x01\x12\x14\n\x10FEED_KIND_ERASED\x10\x02\x12\x17\n\x13FEED_KIND_REPLAYING\x10\x03\x12\x16\n\x12FEED_KIND_REPLAYED\x10\x04\x12\x17\n\x13FEED_KIND_PREVENTED\x10d*\xc6\x01\n\nPrevention\x12\x1a\n\x16PREVENTION_UNSPECIFIED\x10\x00\x12\x1b\n\x17PREVENTION_RETRY_HANDED\x10\x01\x12\x1c\n\x18PREVENTION_RETRY_REFUSED\x10\x02\x12 \n\x1cPREVENTION_OTHER_STEP_HANDED\x10\x03\x12!\n\x1dPREVENTION_OTHER_STEP_REFUSED\x10\x04\x12\x1c\n\x18PREVENTION_FINISHED_STEP\x10\x05*{\n\x0cReplayReason\x12\x1d\n\x19REPLAY_REASON_UNSPECIFIED\x10\x00\x12\x15\n\x11REPLAY_REASON_NEW\x10\x01\x12\x19\n\x15REPLAY_REASON_EXPIRED\x10\x02\x12\x1a\n\x16REPLAY_REASON_RESTORED\x10\x03B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         ledger_pb.desc(),
         money_pb.desc(),
@@ -491,6 +556,7 @@ _DESC = file_desc(
         "ReadFeedResponse": ReadFeedResponse,
         "FeedEvent": FeedEvent,
         "FeedKind": FeedKind,
+        "Prevention": Prevention,
         "ReplayReason": ReplayReason,
     },
 )

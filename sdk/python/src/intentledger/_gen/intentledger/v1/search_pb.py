@@ -151,7 +151,7 @@ class SearchClaimsResponse(Message[_SearchClaimsResponseFields]):
         next_cursor: str
         unreached: list[int]
 
-_ListSpendingRequestFields: TypeAlias = Literal["provider", "from_ms", "to_ms", "with_entries", "cursor", "allow_partial"]
+_ListSpendingRequestFields: TypeAlias = Literal["provider", "from_ms", "to_ms", "with_entries", "cursor", "allow_partial", "with_prevented"]
 
 class ListSpendingRequest(Message[_ListSpendingRequestFields]):
     """
@@ -192,9 +192,13 @@ class ListSpendingRequest(Message[_ListSpendingRequestFields]):
             ```proto
             bool allow_partial = 6;
             ```
+        with_prevented:
+            ```proto
+            bool with_prevented = 7;
+            ```
     """
 
-    __slots__ = ("provider", "from_ms", "to_ms", "with_entries", "cursor", "allow_partial")
+    __slots__ = ("provider", "from_ms", "to_ms", "with_entries", "cursor", "allow_partial", "with_prevented")
 
     if TYPE_CHECKING:
 
@@ -207,6 +211,7 @@ class ListSpendingRequest(Message[_ListSpendingRequestFields]):
             with_entries: bool = False,
             cursor: str = "",
             allow_partial: bool = False,
+            with_prevented: bool = False,
         ) -> None:
             pass
 
@@ -216,6 +221,7 @@ class ListSpendingRequest(Message[_ListSpendingRequestFields]):
         with_entries: bool
         cursor: str
         allow_partial: bool
+        with_prevented: bool
 
 _ListSpendingResponseFields: TypeAlias = Literal["totals", "entries", "next_cursor", "unreached", "erased_tasks", "unsettled_calls"]
 
@@ -235,7 +241,7 @@ class ListSpendingResponse(Message[_ListSpendingResponseFields]):
             repeated intentledger.v1.Spending totals = 1;
             ```
         entries:
-            With with_entries.
+            With with_entries, and those of the kind PREVENTED with with_prevented.
 
             ```proto
             repeated intentledger.v1.FeedEvent entries = 2;
@@ -334,8 +340,7 @@ class Spending(Message[_SpendingFields]):
             int64 pending = 9;
             ```
         duplicates_prevented:
-            How often a step that ran again, as a retry or after a pause, kept an earlier attempt's effect. That is not every duplicate
-            that was prevented: it leaves out refusals, other steps that were handed the effect, and redeliveries of a finished step.
+            The calls and finished steps that were stopped, since an effect stood in their place. docs/search.md has the rule.
 
             ```proto
             uint64 duplicates_prevented = 7;
@@ -373,7 +378,7 @@ class Spending(Message[_SpendingFields]):
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/search.proto\x12\x0fintentledger.v1\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto"!\n\x0fSetIndexRequest\x12\x0e\n\x02on\x18\x01 \x01(\x08R\x02on"\x12\n\x10SetIndexResponse"A\n\x13SearchClaimsRequest\x12\x12\n\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor"\x85\x01\n\x14SearchClaimsResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached"\xbf\x01\n\x13ListSpendingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07from_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n\x0cwith_entries\x18\x04 \x01(\x08R\x0bwithEntries\x12\x16\n\x06cursor\x18\x05 \x01(\tR\x06cursor\x12#\n\rallow_partial\x18\x06 \x01(\x08R\x0callowPartial"\x8c\x02\n\x14ListSpendingResponse\x121\n\x06totals\x18\x01 \x03(\x0b2\x19.intentledger.v1.SpendingR\x06totals\x124\n\x07entries\x18\x02 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x03 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached\x12"\n\x0cerased_tasks\x18\xbe\x01 \x01(\x04R\x0berasedTasks\x12(\n\x0funsettled_calls\x18\xbf\x01 \x01(\x04R\x0eunsettledCalls"\x81\x02\n\x08Spending\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x12\n\x04kind\x18\x08 \x01(\tR\x04kind\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x03 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x04 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x05 \x01(\x03R\x08refunded\x12\x18\n\x07entries\x18\x06 \x01(\x04R\x07entries\x12\x18\n\x07pending\x18\t \x01(\x03R\x07pending\x121\n\x14duplicates_prevented\x18\x07 \x01(\x04R\x13duplicatesPreventedB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/search.proto\x12\x0fintentledger.v1\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto"!\n\x0fSetIndexRequest\x12\x0e\n\x02on\x18\x01 \x01(\x08R\x02on"\x12\n\x10SetIndexResponse"A\n\x13SearchClaimsRequest\x12\x12\n\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor"\x85\x01\n\x14SearchClaimsResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x03 \x03(\rR\tunreached"\xe6\x01\n\x13ListSpendingRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07from_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12!\n\x0cwith_entries\x18\x04 \x01(\x08R\x0bwithEntries\x12\x16\n\x06cursor\x18\x05 \x01(\tR\x06cursor\x12#\n\rallow_partial\x18\x06 \x01(\x08R\x0callowPartial\x12%\n\x0ewith_prevented\x18\x07 \x01(\x08R\rwithPrevented"\x8c\x02\n\x14ListSpendingResponse\x121\n\x06totals\x18\x01 \x03(\x0b2\x19.intentledger.v1.SpendingR\x06totals\x124\n\x07entries\x18\x02 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x03 \x01(\tR\nnextCursor\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached\x12"\n\x0cerased_tasks\x18\xbe\x01 \x01(\x04R\x0berasedTasks\x12(\n\x0funsettled_calls\x18\xbf\x01 \x01(\x04R\x0eunsettledCalls"\x81\x02\n\x08Spending\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x12\n\x04kind\x18\x08 \x01(\tR\x04kind\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x03 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x04 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x05 \x01(\x03R\x08refunded\x12\x18\n\x07entries\x18\x06 \x01(\x04R\x07entries\x12\x18\n\x07pending\x18\t \x01(\x03R\x07pending\x121\n\x14duplicates_prevented\x18\x07 \x01(\x04R\x13duplicatesPreventedB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         feed_pb.desc(),
         ledger_pb.desc(),
