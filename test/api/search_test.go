@@ -85,8 +85,8 @@ func TestARetryThatKeepsAnEffectCountsAsOneDuplicatePrevented(t *testing.T) {
 		a.want(0, "bank,usd,500,0,0,1,1,payment,", "spending --from %s --csv", from)
 		a.want(0, "Z,trip,"+token+",bank,payment,retry_handed\n", "spending --from %s --prevented --csv", from)
 	}
-	if told := a.want(0, "", "watch --once"); strings.Count(told, "\n") != 1 {
-		t.Errorf("the feed's reader is told of more than the charge: %s", told)
+	if told := a.root.ok("Review/ReadFeed", `{}`).text; strings.Contains(told, "PREVENTED") || !strings.Contains(told, token) {
+		t.Errorf("the feed's reader must be told of the charge alone: %s", told)
 	}
 }
 

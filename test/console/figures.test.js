@@ -59,7 +59,7 @@ test("a room and its payment are not added up, and the file says what it covers"
   await page.getByRole("link", { name: "Add up the tasks that are left." }).click();
   await sees(page, "lacks the entries of erased tasks");
   assert.deepEqual(await rowsOf(page, "spending"), ["kinds lodging usd 300 0 0 0 1 0", "kinds payment usd 220 0 0 80 2 0"]);
-  assert.match(await download(page, "Download the totals"), /\nkinds,usd,220,0,80,2,0,payment,2020-01-01T00:00:00.000Z,[^,]+Z,[^,]+Z,1,0,0\n/);
+  assert.match(await download(page, "Download the totals"), /\nkinds,usd,220,0,80,2,0,payment,2020-01-01T00:00:00.000Z,[^,]+Z,[^,]+Z,1,0,0,default\n/);
 });
 
 test("the totals name a refund that has happened and is not counted yet", async (t) => {

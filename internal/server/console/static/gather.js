@@ -50,7 +50,7 @@ async function allMatching(call, query) {
 }
 
 /** Looks the tokens up among all that wait or are pending. @param {string} text @param {Context} context */
-async function entriesOfList(text, { call, namespace }) {
+async function entriesOfList(text, { call, namespace, who }) {
   const { rows, unread } = readSheet(text);
   /** @type {Map<string, Claim>} */
   const byKey = new Map();
@@ -71,7 +71,7 @@ async function entriesOfList(text, { call, namespace }) {
     const tasks = claims.map((c) => c.task).sort().join(" and ");
     return { ...row, problem: row.problem ?? `The tasks ${tasks} each have a claim with this token. Settle the one that you mean from its row of the queue.` };
   });
-  await markRepeats(call, namespace, entries);
+  await markRepeats(call, who.namespace, entries);
   return { entries, remarks: [...remarks] };
 }
 
