@@ -85,7 +85,7 @@ func TestARetryThatKeepsAnEffectCountsAsOneDuplicatePrevented(t *testing.T) {
 		a.want(0, "bank,usd,500,0,0,1,1,payment,", "spending --from %s --csv", from)
 		a.want(0, "Z,trip,"+token+",bank,payment,retry_handed\n", "spending --from %s --prevented --csv", from)
 	}
-	if told := a.root.ok("Review/ReadFeed", `{}`).text; strings.Contains(told, "PREVENTED") || !strings.Contains(told, token) {
+	if told := a.want(0, "The replay has ended.", "watch --once"); strings.Count(told, "  trip  ") != 1 || strings.Count(told, "\n") != 3 {
 		t.Errorf("the feed's reader must be told of the charge alone: %s", told)
 	}
 }
