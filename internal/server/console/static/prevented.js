@@ -35,7 +35,7 @@ export function preventedSection(read, file, namespace) {
   const cells = async () => (await read()).map((e) => [new Date(Number(e.atMs)).toISOString(), e.task, e.token, e.provider, e.intentKind, howOf(e)]);
   return h("section", { className: "prevented" },
     h("h2", {}, "Duplicates prevented"),
-    h("button", { type: "button", onclick: show }, "Show each with its task"), " ",
-    downloadButton("Download them", file, ["time", "task", "token", "provider", "kind", "how"], cells),
+    h("p", {}, h("button", { type: "button", onclick: show }, "Show each with its task"), " ",
+      downloadButton("Download them", file, ["time", "task", "token", "provider", "kind", "how"], cells)),
     list);
 }
