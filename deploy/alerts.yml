@@ -102,6 +102,18 @@ groups:
           summary: Partitions are held or being restored, and grant nothing.
           action: Finish the restore, reconcile with the providers, and run intentledger release-hold. See docs/backup.md.
 
+      # A node forgets the backup's time when it restarts, hence the range. If you back up only nightly, raise the 300 s.
+      # A standby cannot be backed up.
+      - alert: IntentledgerBackupStale
+        expr: >-
+          time() - max(max_over_time(intentledger_backup_timestamp_seconds[2d])) > 300
+          unless max(intentledger_standby_behind_seconds) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The backup is stale, or there is none, so a restore would forget effects.
+          action: See that intentledger backup --follow runs, and read what it says. See docs/backup.md.
+
       - alert: IntentledgerStandbyBehind
         expr: max(intentledger_standby_behind_seconds) > 30
         for: 1m

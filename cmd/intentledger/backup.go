@@ -10,19 +10,22 @@ import (
 	"intentledger/internal/tools/backup"
 )
 
-const backupHelp = `Usage: intentledger backup --addr ADDR --to DIR [--follow]
+const backupHelp = `Usage: intentledger backup --addr ADDR --to PLACE [--follow] [--keep PERIOD]
 
-Copies a serving cluster into DIR: every namespace's tasks, its providers and its keys. It needs
-an operator of the whole cluster. The backup has all that was acknowledged before it began. Run
-again on the same folder, it adds only what is new. It may be stopped at any moment. With --ca,
+Copies a serving cluster into a folder or a bucket: every namespace's tasks, its providers and its keys.
+It needs an operator of the whole cluster. The backup has all that was acknowledged before it began.
+Run again on the same place, it adds only what is new. It may be stopped at any moment. With --ca,
 the backup is signed.
 
-With --follow it keeps the folder within seconds of the cluster, through any outage, until it
+With --follow it keeps the backup within seconds of the cluster, through any outage, until it
 is stopped.
+
+A bucket needs AWS_REGION, or AWS_ENDPOINT_URL if it is not at AWS, and credentials such as
+AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 
 Examples:
   intentledger backup --addr 127.0.0.1:7400 --to /backups/ledger
-  intentledger backup --addr 10.0.0.1:7400 --ca certs/ca.crt --key-file on-call.key --to /backups/ledger --follow`
+  intentledger backup --addr 10.0.0.1:7400 --ca certs/ca.crt --key-file on-call.key --to s3://backups/ledger --follow --keep 30d`
 
 const (
 	// A backup that follows speaks up once it is this far behind, and otherwise only now and then.
@@ -47,19 +50,30 @@ func (c *clientFlags) withOptions(ctx context.Context, do func(backup.Options) e
 func runBackup(ctx context.Context, args []string) error {
 	f := newFlags("backup", backupHelp)
 	node := addPatientFlags(f)
-	to := f.String("to", "", "`DIR` of the backup: a new or empty one, or this cluster's last")
+	var to place
+	f.Var(&to, "to", "`PLACE` of the backup, a folder or s3://BUCKET/PREFIX: a new or empty one, or this cluster's last")
+	var keep period
+	f.Var(&keep, "keep", "keep 30 earlier states over this `PERIOD`, such as 30d, or none with 0 (default: as the last run did, and at first none)")
 	follow := f.Bool("follow", false, "go on copying until stopped")
 	signedBy := addSignedBy(f, node)
 	if err := f.parse(args, "to"); err != nil {
 		return err
 	}
-	folder, err := backup.Create(*to)
+	if keep > 0 && keep < period(time.Second) {
+		return f.mistake("--keep must be 0, or at least 1s")
+	}
+	progress := &backup.Progress{}
+	folder, err := to.create(ctx, node.timeout, progress)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
+	if f.given("keep") {
+		folder.Keep(time.Duration(keep))
+	}
 	var added int64
 	err = node.withOptions(ctx, func(o backup.Options) error {
+		o.Progress = progress
 		if err := startSigning(ctx, folder, o, signedBy()); err != nil {
 			return err
 		}
@@ -73,12 +87,12 @@ func runBackup(ctx context.Context, args []string) error {
 	case stopped && m.Time.IsZero():
 		return errors.New("stopped before the first backup had finished; run it again to go on")
 	case stopped && !*follow:
-		return fmt.Errorf("stopped; %s has all that was acknowledged before %s", *to, clock(m.Time.UnixMilli()))
+		return fmt.Errorf("stopped; %s has all that was acknowledged before %s", &to, clock(m.Time.UnixMilli()))
 	case err != nil && !stopped:
 		return err
 	}
 	fmt.Printf("Copied %s. The backup in %s is %s, and has all that cluster %s acknowledged before %s.\n",
-		byteSize(added), *to, byteSize(m.Size()), m.Cluster, clock(m.Time.UnixMilli()))
+		byteSize(added), &to, byteSize(m.Size()), m.Cluster, clock(m.Time.UnixMilli()))
 	return nil
 }
 

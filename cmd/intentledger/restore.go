@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +11,8 @@ import (
 	"intentledger/internal/tools/backup"
 )
 
-const restoreHelp = `Usage: intentledger restore --from DIR --addr ADDR [--partitions N] [--replicas 3] [--confirm-keys NAME,...]
-       intentledger restore --from DIR --check
+const restoreHelp = `Usage: intentledger restore --from PLACE --addr ADDR [--at TIME] [--partitions N] [--replicas 3] [--confirm-keys NAME,...]
+       intentledger restore --from PLACE [--at TIME] --check
 
 Creates the cluster from a backup, in place of init. The nodes must have empty data folders, and
 may be more or fewer than the old cluster's. It first reads the whole backup, and exits with 1 if
@@ -23,7 +24,7 @@ The backup's API keys are suspended until you confirm them, here or with intentl
 
 Examples:
   intentledger restore --from /backups/ledger --check
-  intentledger restore --from /backups/ledger --addr 10.0.0.1:7400 --ca certs/ca.crt --key-file certs/first.key`
+  intentledger restore --from s3://backups/ledger --addr 10.0.0.1:7400 --ca certs/ca.crt --key-file certs/first.key`
 
 // nextSteps takes the time before which a copy has every write, unless mayLackOlder.
 func nextSteps(kindOfCopy, wholeBefore string, mayLackOlder bool, addrs string) string {
@@ -44,7 +45,10 @@ func runRestore(ctx context.Context, args []string) error {
 	f := newFlags("restore", restoreHelp)
 	node := addPatientFlags(f)
 	shape := addShapeFlags(f)
-	from := f.String("from", "", "`DIR` of the backup")
+	var from place
+	f.Var(&from, "from", "`PLACE` of the backup, a folder or s3://BUCKET/PREFIX")
+	var at time.Time
+	f.Func("at", "take the last state that backup --keep has kept from this `TIME` or before, such as 2027-05-01T09:00:00Z (default: the latest)", setMoment(&at))
 	onlyCheck := f.Bool("check", false, "only check the backup; this needs no cluster")
 	signedBy := addSignedBy(f, node)
 	unsigned := f.Bool("unsigned", false, "trust the backup whatever its signature, or without one")
@@ -57,7 +61,8 @@ func runRestore(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	folder, err := backup.Open(*from)
+	total := &backup.Progress{}
+	folder, err := from.open(ctx, node.timeout, total)
 	if err != nil {
 		return err
 	}
@@ -67,18 +72,27 @@ func runRestore(ctx context.Context, args []string) error {
 			return err
 		}
 	}
-	m, total := folder.Manifest(), &backup.Progress{}
+	earlier := folder.Manifest().Earlier
+	if f.given("at") {
+		if err := folder.Rewind(at); err != nil {
+			return err
+		}
+	}
+	m := folder.Manifest()
 	began := time.Now()
 	err = withProgress(func() error { return folder.Check(ctx, total) }, func() string {
 		checked := total.Bytes.Load()
-		return fmt.Sprintf("Checked %s of about %s.%s", byteSize(checked), byteSize(m.Size()), timeLeft(began, checked, m.Size()-checked))
+		return fmt.Sprintf("Checked %s of about %s.%s%s", byteSize(checked), byteSize(m.Size()), timeLeft(began, checked, m.Size()-checked), lastTrouble(total))
 	})
 	if err != nil {
-		return fmt.Errorf("%s: %w", *from, err)
+		return fmt.Errorf("%s: %w", &from, err)
 	}
 	backupTime := clock(m.Time.UnixMilli())
 	fmt.Printf("The backup is whole: %d tasks and %s from cluster %s, as of %s.\n", total.Tasks.Load(), byteSize(total.Bytes.Load()), m.Cluster, backupTime)
 	if *onlyCheck {
+		for _, state := range earlier {
+			fmt.Printf("It keeps the state of %s, for --at.\n", clock(state.Time.UnixMilli()))
+		}
 		return nil
 	}
 
@@ -91,7 +105,7 @@ func runRestore(ctx context.Context, args []string) error {
 		}, func() string {
 			loaded := min(o.Progress.Bytes.Load(), total.Bytes.Load()) // Some is sent twice after a failover.
 			return fmt.Sprintf("Loaded %s of %s.%s%s", byteSize(loaded), byteSize(total.Bytes.Load()),
-				timeLeft(began, loaded, total.Bytes.Load()-loaded), lastTrouble(o.Progress))
+				timeLeft(began, loaded, total.Bytes.Load()-loaded), cmp.Or(lastTrouble(o.Progress), lastTrouble(total)))
 		})
 	})
 	for _, warning := range restored.Warnings {

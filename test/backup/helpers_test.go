@@ -47,6 +47,7 @@ type site struct {
 	creds  apiclient.Credentials
 	api    *apiclient.Client // Of the first node.
 	ledger *client.Client
+	env    []string // What its commands get, besides the key.
 }
 
 // newSite starts nodes. Unless they are to stay empty, it sets the provider "hotel".
@@ -83,7 +84,7 @@ type run struct {
 func (s *site) start(command string, args ...string) *run {
 	r := &run{t: s.t}
 	r.cmd = exec.CommandContext(s.t.Context(), clustertest.Binary(s.t, "intentledger"), slices.Concat(strings.Fields(command), []string{"--addr", s.Nodes[0].Addr}, args)...)
-	r.cmd.Env = []string{"INTENTLEDGER_KEY=" + s.creds.Key, "INTENTLEDGER_CA=" + s.creds.CAFile}
+	r.cmd.Env = append([]string{"INTENTLEDGER_KEY=" + s.creds.Key, "INTENTLEDGER_CA=" + s.creds.CAFile}, s.env...)
 	r.cmd.Stdout, r.cmd.Stderr = &r.output, &r.output
 	must(s.t, r.cmd.Start())
 	s.t.Cleanup(func() {

@@ -94,14 +94,26 @@ tests:
       - { expr: *firing, eval_time: 4m }
       - { expr: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="IntentledgerPartitionsOnHold"}', value: 1 }] }
 
+  - name: a backup reports to a, then to b once a has restarted, and then stops
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'intentledger_backup_timestamp_seconds{instance="a"}', values: 0+60x5 0x15 }
+      - { series: 'intentledger_backup_timestamp_seconds{instance="b"}', values: 0x5 360+60x2 0x12 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 18m }
+      - { expr: *firing, eval_time: 19m, exp_samples: [{ labels: '{alertname="IntentledgerBackupStale"}', value: 1 }] }
+
   - name: a standby falls behind
     interval: 1m
     input_series:
       - *up
-      - { series: 'intentledger_standby_behind_seconds{instance="a"}', values: 0.3x4 60+60x5 }
+      - { series: 'intentledger_standby_behind_seconds{instance="a"}', values: 0.3x4 60+60x15 }
+      - { series: 'intentledger_backup_timestamp_seconds{instance="a"}', values: 0x20 }
     promql_expr_test:
       - { expr: *firing, eval_time: 4m }
       - { expr: *firing, eval_time: 7m, exp_samples: [{ labels: '{alertname="IntentledgerStandbyBehind"}', value: 1 }] }
+      - { expr: *firing, eval_time: 15m, exp_samples: [{ labels: '{alertname="IntentledgerStandbyBehind"}', value: 1 }] }
 
   - name: of two unnamed providers that are busy, one loses its worker
     interval: 1m

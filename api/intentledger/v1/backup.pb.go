@@ -231,6 +231,7 @@ type ReadCatalogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // Here and below: any other cluster refuses. Empty: whichever answers.
 	KnownVersion  uint64                 `protobuf:"varint,2,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	BackupUnixMs  int64                  `protobuf:"varint,3,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"` // The time of the caller's backup, for the metric backup_timestamp_seconds.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +276,13 @@ func (x *ReadCatalogRequest) GetCluster() string {
 func (x *ReadCatalogRequest) GetKnownVersion() uint64 {
 	if x != nil {
 		return x.KnownVersion
+	}
+	return 0
+}
+
+func (x *ReadCatalogRequest) GetBackupUnixMs() int64 {
+	if x != nil {
+		return x.BackupUnixMs
 	}
 	return 0
 }
@@ -1598,10 +1606,11 @@ const file_intentledger_v1_backup_proto_rawDesc = "" +
 	"CatalogKey\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.intentledger.v1.KeyR\x03key\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
-	"\adoubted\x18\x03 \x01(\bR\adoubted\"S\n" +
+	"\adoubted\x18\x03 \x01(\bR\adoubted\"y\n" +
 	"\x12ReadCatalogRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12#\n" +
-	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"\xc7\x02\n" +
+	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\x12$\n" +
+	"\x0ebackup_unix_ms\x18\x03 \x01(\x03R\fbackupUnixMs\"\xc7\x02\n" +
 	"\x13ReadCatalogResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
 	"\acatalog\x18\x02 \x01(\v2\x18.intentledger.v1.CatalogR\acatalog\x12:\n" +

@@ -124,6 +124,7 @@ func (m *ReadCatalogRequest) CloneVT() *ReadCatalogRequest {
 	r := new(ReadCatalogRequest)
 	r.Cluster = m.Cluster
 	r.KnownVersion = m.KnownVersion
+	r.BackupUnixMs = m.BackupUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -726,6 +727,9 @@ func (this *ReadCatalogRequest) EqualVT(that *ReadCatalogRequest) bool {
 		return false
 	}
 	if this.KnownVersion != that.KnownVersion {
+		return false
+	}
+	if this.BackupUnixMs != that.BackupUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1547,6 +1551,11 @@ func (m *ReadCatalogRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BackupUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupUnixMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.KnownVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownVersion))
@@ -2870,6 +2879,9 @@ func (m *ReadCatalogRequest) SizeVT() (n int) {
 	if m.KnownVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownVersion))
 	}
+	if m.BackupUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackupUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3913,6 +3925,25 @@ func (m *ReadCatalogRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KnownVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupUnixMs", wireType)
+			}
+			m.BackupUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7468,6 +7499,25 @@ func (m *ReadCatalogRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KnownVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupUnixMs", wireType)
+			}
+			m.BackupUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

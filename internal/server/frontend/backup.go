@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -61,6 +62,9 @@ func (b backupService) ReadCatalog(ctx context.Context, r *v1.ReadCatalogRequest
 	// A node that is behind must not give the keys to one that has been revoked.
 	if err := b.s.keys.check(requestOf(ctx).who); err != nil {
 		return nil, err
+	}
+	if r.BackupUnixMs > 0 {
+		b.s.metrics.BackedUp(time.UnixMilli(r.BackupUnixMs))
 	}
 	d := reply.Directory
 	response := &v1.ReadCatalogResponse{Version: d.Version}

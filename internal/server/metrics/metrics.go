@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +26,7 @@ type Metrics struct {
 	names   providerNames
 	process *prometheus.Registry
 	refused *prometheus.CounterVec
+	backup  prometheus.Gauge
 
 	mu         sync.Mutex
 	turnedAway tally.Operations
@@ -38,9 +40,12 @@ func New(ask func(done func(*tally.Vitals))) *Metrics {
 		refused: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: prefix + "requests_refused_total", Help: "HTTP requests refused on their headers alone, as for a bad key.",
 		}, []string{"code"}),
+		backup: prometheus.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "backup_timestamp_seconds", Help: "The time of the backup that last reported to this node, or 0.",
+		}),
 	}
 	// The runtime's series have no prefix, so that stock dashboards find them.
-	m.process.MustRegister(m.refused, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.process.MustRegister(m.refused, m.backup, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
@@ -53,6 +58,9 @@ func (m *Metrics) TurnedAway(op *v1.Op, refused *v1.Error) {
 
 // Refused counts an HTTP request whose body was never read.
 func (m *Metrics) Refused(code connect.Code) { m.refused.WithLabelValues(code.String()).Inc() }
+
+// BackedUp notes that a backup has every write from before a time.
+func (m *Metrics) BackedUp(before time.Time) { m.backup.Set(float64(before.UnixMilli()) / 1000) }
 
 // Scrape answers a scraper in the namespace viewer. It names only providers whose namespace
 // the scraper sees.

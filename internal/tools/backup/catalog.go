@@ -28,7 +28,7 @@ func (c *copier) readCatalog(ctx context.Context) error {
 	var asked time.Time
 	response, err := call(ctx, c.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.ReadCatalogResponse, error) {
 		asked = time.Now()
-		return client.Backup.ReadCatalog(ctx, &v1.ReadCatalogRequest{Cluster: c.id})
+		return client.Backup.ReadCatalog(ctx, c.catalogRequest())
 	})
 	if err != nil {
 		return err
@@ -37,6 +37,24 @@ func (c *copier) readCatalog(ctx context.Context) error {
 		c.learn(response.Routes.GetMembers())
 	}
 	return c.noteCatalog(response, asked)
+}
+
+// catalogRequest also tells the node of the backup's time, for its metrics.
+func (c *copier) catalogRequest() *v1.ReadCatalogRequest {
+	request := &v1.ReadCatalogRequest{Cluster: c.id}
+	if !c.forStandby && c.folder != nil && !c.folder.Manifest().Time.IsZero() {
+		request.BackupUnixMs = c.folder.Manifest().Time.UnixMilli()
+	}
+	return request
+}
+
+// announce tells a node of a finished backup's time. If none hears it, an alert says that the backup is stale, which is safe.
+func (c *copier) announce(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	_, _ = call(ctx, c.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.ReadCatalogResponse, error) {
+		return client.Backup.ReadCatalog(ctx, c.catalogRequest())
+	})
 }
 
 func (c *copier) noteCatalog(response *v1.ReadCatalogResponse, asked time.Time) error {

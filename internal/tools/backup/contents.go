@@ -43,7 +43,7 @@ func (f *Folder) readContents(listed File) ([]byte, error) {
 	if where == (Contents{}) {
 		return nil, nil
 	}
-	file, err := openListed(f.path(listed.Name), listed)
+	file, err := f.store.open(listed)
 	if err != nil {
 		return nil, err
 	}

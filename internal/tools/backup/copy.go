@@ -56,7 +56,9 @@ func (f *Folder) Copy(ctx context.Context, o Options, follow bool) error {
 	if err := f.claim(catalog.Routes, catalog.Level); err != nil {
 		return err
 	}
-	cl.endless = follow
+	if cl.endless = follow; follow {
+		f.store.outlastOutages()
+	}
 	c := &copier{cluster: cl, folder: f, partitions: slices.Clone(f.Manifest().Partitions)}
 	c.scans = scansFor(catalog.Routes)
 	if c.catalog.content, err = f.readCatalog(); err != nil {
@@ -76,7 +78,11 @@ func (f *Folder) Copy(ctx context.Context, o Options, follow bool) error {
 	if err := f.erase(ctx); err != nil {
 		return err
 	}
-	return f.mergeDue(ctx)
+	if err := f.mergeDue(ctx); err != nil {
+		return err
+	}
+	c.announce(ctx)
+	return f.store.purge(true)
 }
 
 func partitionsOf(routes *v1.GetRoutesResponse) (partitions []Partition) {
@@ -92,13 +98,13 @@ func (f *Folder) claim(routes *v1.GetRoutesResponse, level uint32) error {
 	switch m := f.Manifest(); {
 	case m.Cluster == "":
 		return f.update(func(m *Manifest) {
-			*m = Manifest{Format: format, Cluster: routes.Cluster, Level: level, Partitions: partitions}
+			*m = Manifest{Cluster: routes.Cluster, Level: level, Partitions: partitions}
 		})
 	case m.Cluster != routes.Cluster:
 		return fmt.Errorf("%s holds a backup of another cluster: %s, not %s. A restored cluster counts as a new one. Back up to a new folder",
-			f.dir.Name(), m.Cluster, routes.Cluster)
+			f.store, m.Cluster, routes.Cluster)
 	case !slices.EqualFunc(m.Partitions, partitions, func(a, b Partition) bool { return a.ID == b.ID && a.Range == b.Range }):
-		return fmt.Errorf("the cluster's partitions are not those of the backup in %s. Back up to a new folder", f.dir.Name())
+		return fmt.Errorf("the cluster's partitions are not those of the backup in %s. Back up to a new folder", f.store)
 	}
 	return nil
 }

@@ -47,10 +47,14 @@ func (r *fileReader) readDigests(listed File, blocks []blockEntry) (blockDigests
 		return nil, nil
 	}
 	digests, index := make([]byte, len(blocks)*sha256.Size), encodeIndex(blocks)
-	if _, err := r.file.ReadAt(digests, listed.Size-int64(len(digests)+len(index))); err != nil {
-		return nil, damaged(r.name, "%v", err)
+	at := listed.Size - int64(len(digests)+len(index))
+	if at < 0 {
+		return nil, damaged(listed.Name, "it is too short for its digests")
 	}
-	return digests, checkDigest(r.name, slices.Concat(digests, index), listed.Digest)
+	if _, err := r.file.ReadAt(digests, at); err != nil {
+		return nil, err
+	}
+	return digests, checkDigest(r.listed.Name, slices.Concat(digests, index), listed.Digest)
 }
 
 func (d *blockDigests) add(block digest) {

@@ -106,7 +106,7 @@ func (f *Folder) rewriteWithout(ctx context.Context, file File, hiding []File) (
 // tidy merges files until ctx ends. In a backup that follows, it also erases, and looks for damage.
 func (f *Folder) tidy(ctx context.Context, follow bool) error {
 	var eraseAt time.Time // The first is due at once, or frequent restarts could put it off for ever.
-	patrol := patrol{Folder: f}
+	patrol := patrol{Folder: f, lookedAt: time.Now()}
 	return every(ctx, saveEvery, func() error {
 		if follow {
 			if err := patrol.step(ctx); err != nil {
@@ -119,6 +119,9 @@ func (f *Folder) tidy(ctx context.Context, follow bool) error {
 			}
 			eraseAt = time.Now().Add(eraseInterval(f.Manifest()))
 		}
-		return f.mergeDue(ctx)
+		if err := f.mergeDue(ctx); err != nil {
+			return err
+		}
+		return f.store.purge(false)
 	})
 }

@@ -2,9 +2,7 @@ package backup
 
 import (
 	"encoding/binary"
-	"errors"
 	"io"
-	"os"
 	"slices"
 	"sort"
 
@@ -30,9 +28,6 @@ const (
 	// pieceBytes is the size up to which a task's consecutive changes are joined into one.
 	pieceBytes = 64 << 10
 
-	// A node's log may be on the same disk, and its syncs would wait behind a whole file.
-	blocksPerSync = 16
-
 	countBytes      = 8
 	blockEntryBytes = 24
 )
@@ -46,7 +41,7 @@ func encodeIndex(blocks []blockEntry) []byte {
 
 // A fileWriter writes one file of facts.
 type fileWriter struct {
-	file     *os.File
+	file     unfinishedFile
 	listed   File
 	signer   *signer
 	digests  blockDigests
@@ -103,11 +98,7 @@ func (w *fileWriter) writeBlock() error {
 
 func (w *fileWriter) write(data []byte) error {
 	w.listed.Size += int64(len(data))
-	_, err := w.file.Write(data)
-	if err == nil && len(w.index)%blocksPerSync == 0 {
-		return w.file.Sync()
-	}
-	return err
+	return w.file.append(data)
 }
 
 // finish makes the file durable, and returns it. It returns none if nothing was added.
@@ -126,26 +117,24 @@ func (w *fileWriter) finish() ([]File, error) {
 	if err := w.write(append(list, tail...)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(w.file.Sync(), w.file.Close()); err != nil {
+	if err := w.file.finish(); err != nil {
 		return nil, err
 	}
 	w.file = nil
 	return []File{w.listed}, nil
 }
 
-// discard removes the file, unless finish has returned it. What it fails to remove, the next
-// backup does.
+// discard removes the file, unless finish has returned it.
 func (w *fileWriter) discard() {
 	if w.file != nil {
-		_ = w.file.Close()
-		_ = os.Remove(w.file.Name())
+		w.file.discard()
 	}
 }
 
 // A fileReader returns a file's changes to the tasks in a range.
 type fileReader struct {
-	file    *os.File
-	name    string
+	file    storedFile
+	listed  File
 	within  Range
 	blocks  []blockEntry // Those that are still to be read.
 	digests blockDigests
@@ -153,29 +142,25 @@ type fileReader struct {
 	changes []facts.Change
 }
 
-func openFile(path string, listed File, within Range) (*fileReader, error) {
-	file, err := openListed(path, listed)
-	if err != nil {
-		return nil, err
-	}
-	r := &fileReader{file: file, name: listed.Name, within: within}
-	index, err := r.readIndex(listed)
+// start reads the index.
+func (r *fileReader) start() error {
+	index, err := r.readIndex(r.listed)
 	if err == nil {
-		r.digests, err = r.readDigests(listed, index)
+		r.digests, err = r.readDigests(r.listed, index)
 	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return err
 	}
 	// The block before the first that starts in the range may end in it.
-	first := sort.Search(len(index), func(i int) bool { return index[i].FirstHash >= uint64(within.First) })
+	first := sort.Search(len(index), func(i int) bool { return index[i].FirstHash >= uint64(r.within.First) })
 	first = max(first-1, 0)
-	end := sort.Search(len(index), func(i int) bool { return index[i].FirstHash > uint64(within.Last) })
+	end := sort.Search(len(index), func(i int) bool { return index[i].FirstHash > uint64(r.within.Last) })
 	for _, skipped := range index[:first] {
 		r.offset += int64(skipped.Size)
 	}
 	r.blocks = index[first:end]
 	r.digests.skip(first)
-	return r, nil
+	return nil
 }
 
 func (r *fileReader) readIndex(listed File) ([]blockEntry, error) {
@@ -185,7 +170,7 @@ func (r *fileReader) readIndex(listed File) ([]blockEntry, error) {
 	}
 	blocks := binary.LittleEndian.Uint64(count[:])
 	if blocks > uint64(listed.Size-countBytes)/blockEntryBytes {
-		return nil, damaged(r.name, "its index has a wrong length")
+		return nil, damaged(r.listed.Name, "its index has a wrong length")
 	}
 	// A wrong count must not cost its size in memory, so the checksum comes first.
 	size := int64(blocks*blockEntryBytes + countBytes)
@@ -194,7 +179,7 @@ func (r *fileReader) readIndex(listed File) ([]blockEntry, error) {
 		return nil, err
 	}
 	if number(sum.Sum64()) != listed.Checksum {
-		return nil, damaged(r.name, "its index has a wrong checksum")
+		return nil, damaged(r.listed.Name, "its index has a wrong checksum")
 	}
 	index := make([]blockEntry, blocks)
 	return index, binary.Read(io.NewSectionReader(r.file, listed.Size-size, size), binary.LittleEndian, index)
@@ -225,9 +210,9 @@ func (r *fileReader) readBlock() error {
 		return err
 	}
 	if xxhash.Sum64(block) != r.blocks[0].Checksum {
-		return damaged(r.name, "the block at byte %d has a wrong checksum", r.offset)
+		return damaged(r.listed.Name, "the block at byte %d has a wrong checksum", r.offset)
 	}
-	if err := checkDigest(r.name, block, r.digests.next()); err != nil {
+	if err := checkDigest(r.listed.Name, block, r.digests.next()); err != nil {
 		return err
 	}
 	r.blocks, r.offset = r.blocks[1:], r.offset+int64(len(block))

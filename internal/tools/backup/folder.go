@@ -1,4 +1,4 @@
-// Package backup copies a serving cluster into a folder, and loads such a folder into a new
+// Package backup copies a serving cluster into a folder or a bucket, and loads such a backup into a new
 // cluster. docs/backup.md is the guide.
 //
 // A task's history only grows, so a backup is a set of changes: bytes at an offset of a history.
@@ -8,26 +8,30 @@
 //	backup.json       the Manifest, which is replaced in one step
 //	NUMBER.facts      changes; see file.go
 //	NUMBER.catalog    a v1.Catalog: the providers and the keys
+//	NUMBER.state      an earlier manifest; see earlier.go
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/dirlock"
 	"intentledger/internal/common/durable"
+	"intentledger/internal/tools/bucket"
 )
 
 // ErrDamaged means that a file of a backup is missing, or is not what was written.
@@ -39,90 +43,108 @@ func damaged(name, format string, args ...any) error {
 
 const nextManifestName = manifestName + durable.TemporarySuffix
 
-const private fs.FileMode = 0o600
+var numberedName = regexp.MustCompile(`^(\d{12})(-\w+)?\.(facts|catalog|catalog\.new|state)$`)
 
-var numberedName = regexp.MustCompile(`^(\d{12})\.(facts|catalog|catalog\.new)$`)
-
-// A Folder holds one cluster's backup. It is locked while it is open.
+// A Folder holds one cluster's backup, in a local folder or in a bucket.
 type Folder struct {
-	dir        *os.File
+	store      store
 	lastNumber atomic.Uint64
 	signer     *signer // Nil unless what it writes is signed.
+	keep       time.Duration
 
 	// mu is held while the manifest is replaced, and while files that it lists are opened. An open
 	// file stays readable after a merge has removed it.
 	mu sync.Mutex
 	// manifest is read without the lock, so that a backup whose disk hangs can still say how far behind it is.
-	manifest atomic.Pointer[Manifest]
+	manifest   atomic.Pointer[Manifest]
+	stateNeeds map[string]map[string]bool // The files of each earlier state, by the name of its own.
 }
 
-// Open opens a finished backup for reading.
+// Open opens a finished backup in a local folder for reading.
 func Open(path string) (*Folder, error) {
-	return open(path, dirlock.Shared, func(f *Folder) error {
-		if err := f.readManifest(); err != nil {
-			return err
-		}
-		if f.Manifest().Time.IsZero() {
-			return errors.New("its first backup never finished, so it holds only part of a cluster")
-		}
-		return nil
-	})
+	dir, err := lockDir(path, dirlock.Shared)
+	if err != nil {
+		return nil, err
+	}
+	return open(dir, (*Folder).prepareToRead)
 }
 
-// Create opens a folder for writing. It must be new, empty, or a backup's.
+// Create opens a local folder for writing. It must be new, empty, or a backup's.
 func Create(path string) (*Folder, error) {
 	if err := durable.MakeDir(path); err != nil {
 		return nil, err
 	}
-	return open(path, dirlock.Exclusive, func(f *Folder) error {
-		names, err := f.dir.Readdirnames(0)
-		if err != nil {
-			return err
-		}
-		names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || name == nextManifestName })
-		if slices.Contains(names, scratchName) {
-			return errors.New("a salvage into it was cut short; delete the folder, and run that again")
-		}
-		if len(names) == 0 {
-			return nil
-		}
-		if err := f.readManifest(); err != nil {
-			return err
-		}
-		return f.removeUnlisted(names)
-	})
-}
-
-func open(path string, lock dirlock.Mode, prepare func(*Folder) error) (*Folder, error) {
-	dir, err := os.Open(path)
+	dir, err := lockDir(path, dirlock.Exclusive)
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{dir: dir}
+	return open(dir, (*Folder).prepareToWrite)
+}
+
+// OpenIn is Open for a bucket. The Folder can be used until ctx ends.
+func OpenIn(ctx context.Context, b *bucket.Bucket) (*Folder, error) {
+	return open(newBucketStore(ctx, b), (*Folder).prepareToRead)
+}
+
+// CreateIn is Create for a bucket. The Folder can be used until ctx ends.
+func CreateIn(ctx context.Context, b *bucket.Bucket) (*Folder, error) {
+	return open(newBucketStore(ctx, b), (*Folder).prepareToWrite)
+}
+
+func open(s store, prepare func(*Folder) error) (*Folder, error) {
+	f := &Folder{store: s, stateNeeds: map[string]map[string]bool{}}
 	f.manifest.Store(&Manifest{})
-	err = dirlock.Lock(dir, lock)
-	if errors.Is(err, dirlock.ErrHeld) {
-		err = errors.New("another backup or restore is using it; stop that one first")
-	}
-	if err == nil {
-		err = prepare(f)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), dir.Close())
+	if err := prepare(f); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("%s: %w", s, err)
 	}
 	return f, nil
 }
 
+func (f *Folder) prepareToRead() error {
+	if err := f.readManifest(); err != nil {
+		return err
+	}
+	if f.Manifest().Time.IsZero() {
+		return errors.New("its first backup never finished, so it holds only part of a cluster")
+	}
+	return nil
+}
+
+// prepareToWrite lists the files before it reads the manifest, so none of them is a later writer's.
+func (f *Folder) prepareToWrite() error {
+	found, err := f.store.list()
+	if err != nil {
+		return err
+	}
+	delete(found, "lost+found")
+	delete(found, nextManifestName)
+	if _, cutShort := found[scratchName]; cutShort {
+		return errors.New("a salvage into it was cut short; delete the folder, and run that again")
+	}
+	if len(found) == 0 {
+		return nil
+	}
+	if err := f.readManifest(); err != nil {
+		return err
+	}
+	if err := f.readStates(); err != nil {
+		return err
+	}
+	return f.removeUnlisted(slices.Collect(maps.Keys(found)))
+}
+
 // Close unlocks the folder.
-func (f *Folder) Close() { _ = f.dir.Close() }
+func (f *Folder) Close() { f.store.close() }
 
 // Manifest returns the present one. Its lists must not be changed.
 func (f *Folder) Manifest() Manifest { return *f.manifest.Load() }
 
-func (f *Folder) path(name string) string { return filepath.Join(f.dir.Name(), name) }
+// path is only for a local folder.
+func (f *Folder) path(name string) string { return filepath.Join(f.store.String(), name) }
 
 func (f *Folder) readManifest() error {
-	data, err := os.ReadFile(f.path(manifestName))
+	data, err := f.store.readManifest()
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is missing, so this is not a backup's folder, or a damaged one", manifestName)
 	}
@@ -136,34 +158,24 @@ func (f *Folder) readManifest() error {
 
 // removeUnlisted clears away what an interrupted backup left, and finds the last number in use.
 func (f *Folder) removeUnlisted(names []string) error {
-	// A backup that was killed may not have synced this manifest's name, and the last one may list these files.
-	if err := f.dir.Sync(); err != nil {
-		return err
-	}
-	listed := f.Manifest().names()
-	for _, name := range names {
-		if numberedName.MatchString(name) && !listed[name] {
-			if err := os.Remove(f.path(name)); err != nil {
-				return err
-			}
-		}
-	}
-	for name := range listed {
+	needed := f.needed(f.Manifest())
+	for name := range needed {
 		if parts := numberedName.FindStringSubmatch(name); parts != nil {
 			n, _ := strconv.ParseUint(parts[1], 10, 64) // Twelve digits always fit.
 			f.lastNumber.Store(max(f.lastNumber.Load(), n))
 		}
 	}
-	return nil
+	return f.store.remove(slices.DeleteFunc(names, func(name string) bool { return needed[name] || !numberedName.MatchString(name) })...)
 }
 
 func (f *Folder) removeAllUnlisted() error {
-	entries, err := os.ReadDir(f.dir.Name())
-	var names []string
-	for _, entry := range entries {
-		names = append(names, entry.Name())
-	}
-	return errors.Join(err, f.removeUnlisted(names))
+	found, err := f.store.list()
+	return errors.Join(err, f.removeUnlisted(slices.Collect(maps.Keys(found))))
+}
+
+// discard removes files that no manifest has listed. What it fails to remove, the next backup does.
+func (f *Folder) discard(files []File) {
+	_ = f.store.remove(slices.Collect(maps.Keys(Manifest{Files: files}.names()))...)
 }
 
 func (m Manifest) names() map[string]bool {
@@ -174,58 +186,69 @@ func (m Manifest) names() map[string]bool {
 	for _, file := range m.Files {
 		names[file.Name] = true
 	}
+	for _, state := range m.Earlier {
+		names[state.Manifest.Name] = true
+	}
 	return names
 }
 
-// update replaces the manifest durably, and then removes the files that it no longer lists.
-// Those that it adds must have been synced.
+// update replaces the manifest durably, and then removes the files that it no longer needs.
+// Those that it adds must have been finished.
 func (f *Folder) update(edit func(*Manifest)) error {
-	f.mu.Lock()
-	before, next := f.Manifest(), f.Manifest().clone()
-	edit(&next)
-	next.Format = format
-	err := f.writeManifest(next)
-	f.mu.Unlock()
+	unneeded, err := f.writeEdited(edit)
 	if err != nil {
 		return err
 	}
-	kept := next.names()
-	for name := range before.names() {
-		if !kept[name] {
-			err = errors.Join(err, os.Remove(f.path(name)))
-		}
-	}
-	return err
+	return f.store.remove(unneeded...)
 }
 
-func (f *Folder) writeManifest(m Manifest) error {
+func (f *Folder) writeEdited(edit func(*Manifest)) (unneeded []string, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	before, next := f.Manifest(), f.Manifest().clone()
+	edit(&next)
+	next.Run = f.store.run()
+	if !next.Time.Equal(before.Time) {
+		if err := f.keepStates(&next); err != nil {
+			return nil, err
+		}
+	}
+	next, data, err := f.seal(next)
+	if err == nil {
+		err = f.store.writeManifest(data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.manifest.Store(&next)
+	needed := f.needed(next)
+	unneeded = slices.DeleteFunc(slices.Collect(maps.Keys(f.needed(before))), func(name string) bool { return needed[name] })
+	maps.DeleteFunc(f.stateNeeds, func(name string, _ map[string]bool) bool { return !needed[name] })
+	return unneeded, nil
+}
+
+// seal signs a manifest, and encodes it.
+func (f *Folder) seal(m Manifest) (Manifest, []byte, error) {
+	m.Format = m.leastFormat()
 	m, err := f.signer.sign(m)
 	if err != nil {
-		return err
+		return m, nil, err
 	}
 	data, err := m.encode()
-	if err != nil {
-		return err
-	}
-	// After a power cut the manifest must not name a file that the folder has lost.
-	if err := f.dir.Sync(); err != nil {
-		return err
-	}
-	if err := durable.WriteFile(f.path(manifestName), data, private); err != nil {
-		return err
-	}
-	f.manifest.Store(&m)
-	return nil
+	return m, data, err
 }
 
 func (f *Folder) newName(kind string) string {
+	if run := f.store.run(); run != "" {
+		return fmt.Sprintf("%012d-%s.%s", f.lastNumber.Add(1), run, kind)
+	}
 	return fmt.Sprintf("%012d.%s", f.lastNumber.Add(1), kind)
 }
 
 // newFile begins a file of changes to the tasks in a range. The caller must call its discard.
 func (f *Folder) newFile(tasks Range) (*fileWriter, error) {
 	name := f.newName("facts")
-	file, err := os.OpenFile(f.path(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, private)
+	file, err := f.store.create(name)
 	if err != nil {
 		return nil, err
 	}
@@ -251,28 +274,44 @@ func (f *Folder) writeSorted(changes []change, tasks Range) ([]File, error) {
 	return w.finish()
 }
 
-// openListed opens a file, and checks its size.
-func openListed(path string, listed File) (*os.File, error) {
-	info, err := os.Stat(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, damaged(listed.Name, "it is missing")
-	case err != nil:
-		return nil, err
-	case info.Size() != listed.Size:
-		return nil, damaged(listed.Name, "it has %d bytes, not %d", info.Size(), listed.Size)
+// writeWhole makes a small file.
+func (f *Folder) writeWhole(kind string, data []byte) (File, error) {
+	listed := File{Name: f.newName(kind), Size: int64(len(data)), Checksum: number(xxhash.Sum64(data)), Digest: f.signer.digest(data)}
+	file, err := f.store.create(listed.Name)
+	if err != nil {
+		return listed, err
 	}
-	return os.Open(path)
+	if err = file.append(data); err == nil {
+		err = file.finish()
+	}
+	if err != nil {
+		file.discard()
+	}
+	return listed, err
+}
+
+func (f *Folder) readWhole(listed File) ([]byte, error) {
+	file, err := f.store.open(listed)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, listed.Size))
+	if err != nil {
+		return nil, err
+	}
+	if number(xxhash.Sum64(data)) != listed.Checksum {
+		return nil, damaged(listed.Name, "it has a wrong checksum")
+	}
+	return data, checkDigest(listed.Name, data, listed.Digest)
 }
 
 // writeCatalog returns a file with the data: the present one, if nothing has changed.
 func (f *Folder) writeCatalog(data []byte) (File, error) {
-	checksum := number(xxhash.Sum64(data))
-	if present := f.Manifest().Catalog; present.Checksum == checksum {
+	if present := f.Manifest().Catalog; present.Checksum == number(xxhash.Sum64(data)) {
 		return present, nil
 	}
-	listed := File{Name: f.newName("catalog"), Size: int64(len(data)), Checksum: checksum, Digest: f.signer.digest(data)}
-	return listed, durable.WriteFile(f.path(listed.Name), data, private)
+	return f.writeWhole("catalog", data)
 }
 
 func (f *Folder) readCatalog() (*v1.Catalog, error) {
@@ -282,19 +321,8 @@ func (f *Folder) readCatalog() (*v1.Catalog, error) {
 	if listed.Name == "" { // The first backup has not finished.
 		return catalog, nil
 	}
-	file, err := openListed(f.path(listed.Name), listed)
+	data, err := f.readWhole(listed)
 	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
-	if err != nil {
-		return nil, err
-	}
-	if number(xxhash.Sum64(data)) != listed.Checksum {
-		return nil, damaged(listed.Name, "it has a wrong checksum")
-	}
-	if err := checkDigest(listed.Name, data, listed.Digest); err != nil {
 		return nil, err
 	}
 	return catalog, catalog.UnmarshalVT(data)

@@ -95,8 +95,10 @@ func TestFilesGiveEachHistoryWholeHoweverTheyOverlapAndAreMerged(t *testing.T) {
 		if round%25 == 7 {
 			must(t, f.erase(t.Context()))
 			for _, file := range f.Manifest().Files {
-				r, err := openFile(f.path(file.Name), file, allTasks)
+				opened, err := f.store.open(file)
 				must(t, err)
+				r := &fileReader{file: opened, listed: file, within: allTasks}
+				must(t, r.start())
 				for c, err := r.next(); err == nil; c, err = r.next() {
 					if want[keyOf(c.Change)] == tombstone && string(c.Facts) != tombstone {
 						t.Fatalf("after round %d, %s holds payloads of %q", round, file.Name, c.Task)

@@ -33,7 +33,7 @@ func (c *copier) reportLoss(ctx context.Context, loss error, generation uint64) 
 		held = "It is now held: reconcile with the providers, and run intentledger release-hold."
 	}
 	return fmt.Errorf("the cluster has lost writes that the backup in %s holds, as it does when disks are put back. %s "+
-		"Keep that folder, since it may be their only record, and back up to a new one. The cause: %w", c.folder.dir.Name(), held, loss)
+		"Keep that folder, since it may be their only record, and back up to a new one. The cause: %w", c.folder.store, held, loss)
 }
 
 // holdAll holds every partition, since they share their disks and the backup has compared only some.

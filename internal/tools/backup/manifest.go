@@ -17,7 +17,8 @@ const (
 	manifestName = "backup.json"
 	// Format 2 adds the fields that spare a run the reading of what is old.
 	// Format 3 adds the time served.
-	format = 3
+	// Format 4 adds the run and the earlier states. A manifest with neither is written in format 3.
+	format = 4
 )
 
 // A Manifest says what a backup is. Files that it does not list are no part of the backup.
@@ -36,6 +37,11 @@ type Manifest struct {
 	Partitions     []Partition `json:"partitions"`
 	Files          []File      `json:"files"`
 	Signature      *Signature  `json:"signature,omitempty"`
+	// Run names the process that wrote it to a bucket. So no two writers' manifests are the same bytes.
+	Run string `json:"run,omitempty"`
+	// Earlier are the states that are kept for KeepMs, the oldest first.
+	Earlier []State `json:"earlier,omitempty"`
+	KeepMs  int64   `json:"keep_ms,omitempty"`
 	// Checked is unused. 0.7.0 wrote it, so it counts towards the checksum.
 	Checked  []int64 `json:"checked,omitempty"`
 	Checksum number  `json:"checksum"` // XXH64 of this file with 0 in its place.
@@ -100,8 +106,17 @@ func sizeOf(files []File) (size int64) {
 }
 
 func (m Manifest) clone() Manifest {
-	m.Partitions, m.Files = slices.Clone(m.Partitions), slices.Clone(m.Files)
+	m.Partitions, m.Files, m.Earlier = slices.Clone(m.Partitions), slices.Clone(m.Files), slices.Clone(m.Earlier)
 	return m
+}
+
+func (m Manifest) keep() time.Duration { return time.Duration(m.KeepMs) * time.Millisecond }
+
+func (m Manifest) leastFormat() int {
+	if m.Run == "" && m.KeepMs == 0 {
+		return 3
+	}
+	return format
 }
 
 func (m Manifest) encode() ([]byte, error) {

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"intentledger/internal/server/ledger"
 )
@@ -44,39 +47,63 @@ func (h *heads) Pop() any {
 
 // read returns the whole histories of the tasks in a range.
 func (f *Folder) read(tasks Range) (*reader, error) {
+	r := &reader{whole: true}
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	r, err := f.readFiles(f.Manifest().Files, tasks)
-	if err != nil {
-		return nil, err
-	}
-	r.whole = true
-	return r, nil
+	err := r.open(f.store, f.Manifest().Files, tasks)
+	f.mu.Unlock()
+	return r.started(err)
 }
 
-func (f *Folder) readFiles(files []File, tasks Range) (_ *reader, err error) {
+func (f *Folder) readFiles(files []File, tasks Range) (*reader, error) {
 	r := &reader{}
-	defer func() {
-		if err != nil {
-			r.close()
-		}
-	}()
+	return r.started(r.open(f.store, files, tasks))
+}
+
+func (r *reader) open(s store, files []File, tasks Range) error {
 	for _, listed := range files {
 		if _, overlaps := listed.overlap(tasks); !overlaps {
 			continue
 		}
-		file, err := openFile(f.path(listed.Name), listed, tasks)
+		file, err := s.open(listed)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		r.files = append(r.files, file)
-		switch first, err := file.next(); {
-		case err == nil:
-			heap.Push(&r.heads, &head{first, file})
-		case !errors.Is(err, io.EOF):
-			return nil, err
-		}
+		r.files = append(r.files, &fileReader{file: file, listed: listed, within: tasks})
 	}
+	return nil
+}
+
+// startedAtOnce hides a bucket's round trips.
+const startedAtOnce = 16
+
+// started reads each file's first change. If that fails, or the opening had, it closes the reader.
+func (r *reader) started(opening error) (*reader, error) {
+	if opening != nil {
+		r.close()
+		return nil, opening
+	}
+	var group errgroup.Group
+	group.SetLimit(startedAtOnce)
+	r.heads = make(heads, len(r.files))
+	for i, file := range r.files {
+		group.Go(func() error {
+			if err := file.start(); err != nil {
+				return err
+			}
+			first, err := file.next()
+			if errors.Is(err, io.EOF) {
+				return nil
+			}
+			r.heads[i] = &head{first, file}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		r.close()
+		return nil, err
+	}
+	r.heads = slices.DeleteFunc(r.heads, func(h *head) bool { return h == nil })
+	heap.Init(&r.heads)
 	return r, nil
 }
 

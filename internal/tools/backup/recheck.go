@@ -30,23 +30,35 @@ func (f *Folder) checkPartition(ctx context.Context, i int) error {
 type patrol struct {
 	*Folder
 	next      int
+	lookedAt  time.Time
 	restUntil time.Time
 }
 
 // step finds any file that is missing or of a wrong size, and reads the next partition if it has rested.
 func (p *patrol) step(ctx context.Context) error {
-	for _, listed := range p.Manifest().Files {
-		file, err := openListed(p.path(listed.Name), listed)
-		if err != nil {
+	if time.Since(p.lookedAt) < p.store.patrolEvery() {
+		return nil
+	}
+	p.lookedAt = time.Now()
+	files := p.Manifest().Files // Before the listing, which may miss the files that are added meanwhile.
+	sizes, err := p.store.list()
+	if err != nil {
+		return err
+	}
+	for _, listed := range files {
+		size, found := sizes[listed.Name]
+		if !found {
+			return p.store.missing(listed)
+		}
+		if err := checkSize(listed, size); err != nil {
 			return err
 		}
-		_ = file.Close() // It was not written.
 	}
 	began := time.Now()
 	if began.Before(p.restUntil) {
 		return nil
 	}
-	err := p.checkPartition(ctx, p.next)
+	err = p.checkPartition(ctx, p.next)
 	p.next, p.restUntil = (p.next+1)%len(p.Manifest().Partitions), time.Now().Add(restPerCheck*time.Since(began))
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -169,11 +168,7 @@ func (s *link) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer func() {
-		for _, file := range files {
-			_ = os.Remove(s.first.folder.path(file.Name)) // Or else it goes with the spool.
-		}
-	}()
+	defer s.first.folder.discard(files)
 	if err := s.checkContinues(ctx, s.read.position()); err != nil {
 		return err
 	}

@@ -79,13 +79,13 @@ const scratchName = "salvage-in-progress"
 // It changes none of those.
 func (f *Folder) Salvage(ctx context.Context, paths []string, progress *Progress) (Salvaged, error) {
 	if f.Manifest().Cluster != "" {
-		return Salvaged{}, fmt.Errorf("%s holds a backup already; salvage into a new folder", f.dir.Name())
+		return Salvaged{}, fmt.Errorf("%s holds a backup already; salvage into a new folder", f.store)
 	}
 	scratch, err := Create(f.path(scratchName))
 	if err != nil {
 		return Salvaged{}, err
 	}
-	defer os.RemoveAll(scratch.dir.Name())
+	defer os.RemoveAll(scratch.store.String())
 	defer scratch.Close()
 	s := &salvager{ctx: ctx, progress: progress, scratch: scratch, reached: map[ledger.Key]uint64{}}
 	var backups []string
@@ -140,7 +140,7 @@ func (s *salvager) read(from *source) error {
 		from.unreadable = append(from.unreadable, err)
 		return nil
 	}
-	links, err := os.MkdirTemp(s.scratch.dir.Name(), "state")
+	links, err := os.MkdirTemp(s.scratch.store.String(), "state")
 	if err != nil {
 		return err
 	}
@@ -265,8 +265,8 @@ func (s *salvager) readBackup(path string) error {
 func (s *salvager) writeTo(f *Folder) error {
 	// It is no longer that cluster's history, so no backup of the cluster may go on in this folder.
 	m := Manifest{
-		Format: format, Cluster: fmt.Sprint(cmp.Or(s.directory.Cluster, "unknown"), "-salvaged-", time.Now().UnixMilli()),
-		Level: s.level, Time: stamp(s.oldestLastWrite()), CatalogVersion: s.directory.Version,
+		Cluster: fmt.Sprint(cmp.Or(s.directory.Cluster, "unknown"), "-salvaged-", time.Now().UnixMilli()),
+		Level:   s.level, Time: stamp(s.oldestLastWrite()), CatalogVersion: s.directory.Version,
 	}
 	salvage := s.salvagePartitions
 	if len(s.directory.Placements) == 0 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -40,9 +39,7 @@ func (c *copier) scan(ctx context.Context, p Partition) (_ Partition, _ []File, 
 	s := &scan{copier: c, reached: Partition{ID: p.ID, Range: p.Range}}
 	defer func() {
 		if err != nil {
-			for _, file := range s.log.files {
-				_ = os.Remove(c.folder.path(file.Name)) // Or else the next backup does.
-			}
+			c.folder.discard(s.log.files)
 		}
 	}()
 	if err = s.readByTime(ctx, p); errors.Is(err, errMustCompare) {

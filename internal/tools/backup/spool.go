@@ -14,8 +14,8 @@ const spoolPattern = "intentledger-spool-*"
 func newSpool(parent string) (*Folder, error) {
 	left, _ := fs.Glob(os.DirFS(parent), spoolPattern+"/*.facts") // The pattern is well-formed.
 	for _, name := range left {
-		if unused, err := open(filepath.Join(parent, filepath.Dir(name)), dirlock.Exclusive, func(*Folder) error { return nil }); err == nil {
-			unused.removeSpool()
+		if unused, err := lockDir(filepath.Join(parent, filepath.Dir(name)), dirlock.Exclusive); err == nil {
+			(&Folder{store: unused}).removeSpool()
 		}
 	}
 	path, err := os.MkdirTemp(parent, spoolPattern)
@@ -26,6 +26,6 @@ func newSpool(parent string) (*Folder, error) {
 }
 
 func (f *Folder) removeSpool() {
-	_ = os.RemoveAll(f.dir.Name()) // Or else the next command does.
+	_ = os.RemoveAll(f.store.String()) // Or else the next command does.
 	f.Close()
 }
