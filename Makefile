@@ -1,6 +1,6 @@
 BUF := go tool -modfile=tools/buf/go.mod buf
 LINT := go tool -modfile=tools/lint/go.mod golangci-lint
-PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
+PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 
 .PHONY: build test race lint generate release
 
@@ -19,6 +19,7 @@ lint:
 	go vet ./...
 	GOOS=windows go vet ./cmd/intentledger ./internal/tools/mcpproxy
 	$(LINT) run
+	go vet -C tools/image .
 	$(BUF) lint
 
 generate:

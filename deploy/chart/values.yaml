@@ -1,6 +1,6 @@
 # See docs/deployment.md.
 
-# Required: the image that you built from the Dockerfile, with its tag.
+# Required: the image that you have pushed, with its tag. See docs/deployment.md.
 image: ""
 imagePullSecrets: []
 

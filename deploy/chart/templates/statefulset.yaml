@@ -62,7 +62,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: node
-          image: {{ required "image: give the image that you built from the Dockerfile, with its tag" .Values.image | quote }}
+          image: {{ required "image: give the image that you have pushed, with its tag" .Values.image | quote }}
           args:
             - node
             # Not the volume's root, which holds lost+found and belongs to root.

@@ -2,6 +2,7 @@
 // a handler that makes a client for each job then pays for that only once.
 import { Worker } from "node:worker_threads";
 import type { Start } from "./thread/messages.js";
+import source from "./thread/source.js";
 
 const KEPT_FOR_MS = 60_000;
 
@@ -21,7 +22,7 @@ export function joinNetworkThread(start: Start, onFailure: (error: unknown) => v
 
 function startThread(): Worker {
   // The program's own flags, such as --input-type or a loader, are not meant for this thread.
-  const started = new Worker(new URL("./thread/main.js", import.meta.url), { execArgv: [] });
+  const started = new Worker(new URL(`data:text/javascript;base64,${Buffer.from(source).toString("base64")}`), { execArgv: [] });
   started.on("error", (error) => {
     if (thread !== started) return;
     const failed = [...clients];

@@ -5,6 +5,7 @@ import random
 import shutil
 import socket
 import subprocess
+import sysconfig
 import tempfile
 import time
 from collections.abc import Iterator
@@ -31,7 +32,7 @@ def running_node() -> Iterator[str]:
 
 def _binary() -> str:
     name = os.environ.get("INTENTLEDGER_BIN") or "intentledger"
-    path = shutil.which(name)
+    path = shutil.which(name) or shutil.which(name, path=sysconfig.get_path("scripts"))  # Where a wheel puts it.
     if path is None:
         raise FileNotFoundError(
             f"{name} is not a program: put intentledger on the PATH, or its path in INTENTLEDGER_BIN"
