@@ -11,6 +11,8 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
 )
 
 // A tool that amends changes an effect in place. Its arguments pick the effect, as a cancellation's
@@ -32,10 +34,10 @@ func (c *call) findTarget(ctx context.Context) (*client.Claim, error) {
 			return released[len(released)-1], nil
 		}
 	}
-	c.onlyChoice = len(where(candidates, func(claim *client.Claim) bool { return sameName(claim.Intent.Kind, c.tool.Kind) })) == 1
+	c.onlyChoice = len(where(candidates, func(claim *client.Claim) bool { return rules.SameName(claim.Intent.Kind, c.tool.Kind) })) == 1
 	switch {
 	case len(candidates) == 0:
-		return nil, correction{notDone("task %q has nothing on record that this tool can change. If a call's outcome is still unknown, repeat that call first.", clip(c.step.Task))}
+		return nil, correction{notDone("task %q has nothing on record that this tool can change. If a call's outcome is still unknown, repeat that call first.", jsondoc.Clip(c.step.Task))}
 	case len(picked) == 0:
 		return nil, correction{notDone("these arguments name nothing that stands. You have:\n%s", c.describe(candidates, c.taskArguments()))}
 	case len(picked) > 1:
@@ -85,7 +87,7 @@ func (c *call) aimAmendment(ctx context.Context, a *client.Attempt, e *client.Ef
 	e.Intent, e.Budget = intent, now.Budget
 	c.wish.intent, c.wish.aimed = intent, true
 	c.session.noteRetry(c.step.Task, c.wish)
-	if c.tool.isFollowUp() {
+	if c.tool.IsFollowUp() {
 		e.Of = now.Token
 		return keep(ctx, a, standing)
 	}
@@ -104,7 +106,7 @@ func (c *call) aimAmendment(ctx context.Context, a *client.Attempt, e *client.Ef
 
 // missedLastChange reports that the target has been amended, and the model has not shown that it knows.
 func (c *call) missedLastChange() bool {
-	return !c.tool.isFollowUp() && len(c.target.Amended) > 0 && c.added[inAdditionTo] != c.target.Token
+	return !c.tool.IsFollowUp() && len(c.target.Amended) > 0 && c.added[inAdditionTo] != c.target.Token
 }
 
 // names reports whether the call's arguments are those that its tool's amends gives for an effect.
@@ -159,14 +161,14 @@ func (c *call) refuseAmendment(ctx context.Context, err error) *mcp.CallToolResu
 		return nil
 	case now.Pending:
 		return notDone("it cannot be changed while its provider has yet to confirm it. Repeat this call later, or tell the user.")
-	case c.tool.isFollowUp() && !errors.Is(err, client.ErrDrift):
+	case c.tool.IsFollowUp() && !errors.Is(err, client.ErrDrift):
 		return advised(err)
 	case now.Unfounded && c.repeats(now) && c.missedLastChange():
 		return c.refuseUnfounded(ctx, now)
 	case c.missedLastChange():
 		return c.changedAlready(now)
 	case slices.ContainsFunc(client.InTheWay(err), isTarget):
-		return notDone("it cannot be changed that way (%s). Tell the user.", clip(err.Error()))
+		return notDone("it cannot be changed that way (%s). Tell the user.", jsondoc.Clip(err.Error()))
 	}
 	return nil
 }

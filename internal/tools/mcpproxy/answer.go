@@ -2,7 +2,10 @@ package mcpproxy
 
 import (
 	"errors"
+	"fmt"
 	"strings"
+
+	"intentledger/internal/tools/jsondoc"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -10,6 +13,7 @@ import (
 
 // answer is what came of calling an upstream tool: a result, or else an error.
 type answer struct {
+	tool   string
 	result *mcp.CallToolResult
 	err    error
 	// neverRan is set, along with err, if it is certain that the tool did nothing. It says why.
@@ -18,9 +22,32 @@ type answer struct {
 	fields object
 }
 
-func (a answer) failed() bool { return a.err != nil || a.result.IsError }
+func (a answer) NeverRan() error { return a.neverRan }
 
-func (a answer) text() string {
+func (a answer) Unread() error {
+	if a.err != nil {
+		return fmt.Errorf("%s: %w", a.tool, a.err)
+	}
+	return fmt.Errorf("the answer of %s (isError: %v) matches none of the configured outcomes, or several", a.tool, a.result.IsError)
+}
+
+func (a answer) Record(path string) ([]byte, error) {
+	switch {
+	case a.err != nil: // The effect was recognized by an error's code.
+		return answer{result: textResult(a.Text())}.Receipt(), nil
+	case path == "":
+		return a.Receipt(), nil
+	}
+	record := jsondoc.At(a.Document(), path)
+	if record == nil {
+		return nil, fmt.Errorf("the answer of %s has no %q", a.tool, path)
+	}
+	return answer{result: textResult(string(jsondoc.Encode(record)))}.Receipt(), nil
+}
+
+func (a answer) Failed() bool { return a.err != nil || a.result.IsError }
+
+func (a answer) Text() string {
 	if a.err != nil {
 		return a.err.Error()
 	}
@@ -31,14 +58,14 @@ func (a answer) text() string {
 		}
 	}
 	if texts == nil && a.result.StructuredContent != nil {
-		return string(encode(a.result.StructuredContent))
+		return string(jsondoc.Encode(a.result.StructuredContent))
 	}
 	return strings.Join(texts, "\n")
 }
 
-// document is the structured content, and then the text as JSON. Both count, because a server
+// Document is the structured content, and then the text as JSON. Both count, because a server
 // may wrap a tool's JSON text as {"result": "..."} for its structured content.
-func (a answer) document() (all readings) {
+func (a answer) Document() (all jsondoc.Readings) {
 	if a.err != nil {
 		return nil
 	}
@@ -48,10 +75,10 @@ func (a answer) document() (all readings) {
 	if a.result.StructuredContent != nil {
 		all = append(all, a.result.StructuredContent)
 	}
-	wrapped, _ := at(a.result.StructuredContent, "result").(string)
-	for _, text := range []string{a.text(), wrapped} {
+	wrapped, _ := jsondoc.At(a.result.StructuredContent, "result").(string)
+	for _, text := range []string{a.Text(), wrapped} {
 		var doc any
-		if parseJSON([]byte(text), &doc) == nil && doc != nil {
+		if jsondoc.Parse([]byte(text), &doc) == nil && doc != nil {
 			all = append(all, doc)
 		}
 	}

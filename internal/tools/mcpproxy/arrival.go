@@ -9,6 +9,8 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"intentledger/client"
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
 )
 
 // maxCalls bounds the protected calls in progress. More are refused at once.
@@ -37,7 +39,7 @@ func (p *Proxy) arrive(name string, raw json.RawMessage) *arrival {
 		return in
 	}
 	in.lined = true
-	in.args, in.badArgs = parseArguments(raw)
+	in.args, in.badArgs = jsondoc.ParseObject(raw)
 	taskName, kind := p.config.Task, ""
 	if t := p.config.Tools[name]; t != nil {
 		taskName = t.Task
@@ -45,7 +47,7 @@ func (p *Proxy) arrive(name string, raw json.RawMessage) *arrival {
 			kind = t.Kind
 		}
 	}
-	task, _ := taskName.fill(scope{fromArgs: in.args}) // The call is refused for that later.
+	task, _ := taskName.Fill(rules.Scope{rules.FromArgs: in.args}) // The call is refused for that later.
 	in.wish = p.config.wishOf(name, in.args)
 	in.place = p.line.join(task, kind, func() {
 		p.session.noteFailure(task, failedCall{wish: in.wish, held: true, withheld: true})
@@ -115,7 +117,7 @@ func (p *Proxy) callProtected(ctx context.Context, params *mcp.CallToolParamsRaw
 	default:
 		// Nothing is lost by another try at a cancel, and a refusal may have advised this one.
 		stops := func(f failedCall) bool { return f.tool != params.Name && !f.blocked }
-		cited := scalar(in.args[despite])
+		cited := jsondoc.Scalar(in.args[despite])
 		delete(in.args, despite)
 		result = p.session.refuseAfterFailure(in.place.task, cited, &client.Intent{Kind: params.Name}, stops)
 		if failed.held = result != nil; !failed.held {

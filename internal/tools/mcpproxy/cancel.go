@@ -15,6 +15,8 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
 )
 
 // The agent's call of a cancel tool is never forwarded, or the ledger would go on holding a
@@ -29,6 +31,11 @@ func (c *Config) cancelsBy(tool string) (cancels []*cancel) {
 		}
 	}
 	return cancels
+}
+
+// variesByEffect reports whether a part of some arguments draws on a claim's own call.
+func variesByEffect(doc any) bool {
+	return rules.RefsIn(doc).Uses(rules.FromArgs, rules.FromResult, rules.FromToken)
 }
 
 // naming returns those of args that differ from one effect to the next.
@@ -50,14 +57,14 @@ func (c *Config) cancelSchema(schema object, cancels []*cancel) object {
 			schema = without(schema, name)
 		}
 	}
-	for _, ref := range c.Task.refs() {
-		if name, _, nested := strings.Cut(ref.path, "."); at(schema, "properties."+name) == nil {
-			property := object{"type": "string", "description": "The " + ref.path + " of the call that is to be undone."}
+	for _, ref := range c.Task.Refs() {
+		if name, _, nested := strings.Cut(ref.Path, "."); jsondoc.At(schema, "properties."+name) == nil {
+			property := object{"type": "string", "description": "The " + ref.Path + " of the call that is to be undone."}
 			if nested {
 				property["type"] = "object"
 			}
 			required, _ := schema["required"].([]any)
-			schema = with(with(schema, "properties."+name, property), "required", append(slices.Clip(required), name))
+			schema = jsondoc.With(jsondoc.With(schema, "properties."+name, property), "required", append(slices.Clip(required), name))
 		}
 	}
 	return schema
@@ -80,8 +87,8 @@ func (c *Config) offersCancel(claim *client.Claim) bool {
 		return true
 	}
 	for _, t := range c.Tools {
-		usesStep := t.Amends == nil && t.Step.pattern(func(p part) bool { return p.source != "" }).MatchString(claim.Step)
-		if usesStep || claim.Step == ledger.DefaultImportStep && sameName(t.Kind, claim.Intent.Kind) {
+		usesStep := t.Amends == nil && pattern(t.Step, func(p rules.Part) bool { return p.Source != "" }).MatchString(claim.Step)
+		if usesStep || claim.Step == ledger.DefaultImportStep && rules.SameName(t.Kind, claim.Intent.Kind) {
 			return true
 		}
 	}
@@ -102,16 +109,16 @@ func (c *Config) cancelsWhole(claim *client.Claim, all []*client.Claim) bool {
 		}
 	}
 	passed, first := c.Providers[claim.Provider].Cancel.Arguments, c.toolOf(original(claim))
-	var amounts []part
+	var amounts []rules.Part
 	switch {
 	case sameAmount(claim.Amount, claim.Amended[0].Amount):
 		return true
 	case first != nil:
-		amounts = slices.Concat(first.Amount.refs(), first.Charged.refs())
-	case claim.Amount != claim.Amended[0].Amount && passed.uses(fromArgs): // Any argument of the first call could be its amount.
+		amounts = slices.Concat(first.Amount.Refs(), first.Charged.Refs())
+	case claim.Amount != claim.Amended[0].Amount && passed.Uses(rules.FromArgs):
 		return false
 	}
-	return !slices.ContainsFunc(refsIn(object(passed)), func(ref part) bool {
+	return !slices.ContainsFunc(rules.RefsIn(object(passed)), func(ref rules.Part) bool {
 		return slices.Contains(amounts, ref) || c.mayBeAmount(ref, claim)
 	})
 }
@@ -119,24 +126,24 @@ func (c *Config) cancelsWhole(claim *client.Claim, all []*client.Claim) bool {
 // mayBeAmount reports whether a placeholder may stand for an amended effect's first amount, though no tool says so.
 // It may if it has that amount's digits, in whatever unit, or is a number in the result. If no amount is on
 // record, any number may, also in a text. The effect's name does not.
-func (c *Config) mayBeAmount(ref part, claim *client.Claim) (may bool) {
+func (c *Config) mayBeAmount(ref rules.Part, claim *client.Claim) (may bool) {
 	for _, t := range c.Tools {
-		if t.Provider == claim.Provider && slices.Contains(refsIn(object(t.Amends)), ref) {
+		if t.Provider == claim.Provider && slices.Contains(rules.RefsIn(object(t.Amends)), ref) {
 			return false
 		}
 	}
-	if ref.source != fromArgs && ref.source != fromResult {
+	if ref.Source != rules.FromArgs && ref.Source != rules.FromResult {
 		return false
 	}
-	filled, _ := c.argumentsFor(arguments{"value": template{ref}}, original(claim))
+	filled, _ := c.argumentsFor(rules.Arguments{"value": rules.Template{ref}}, original(claim))
 	first := significantDigits(strconv.FormatInt(claim.Amended[0].Amount, 10))
-	mapLeaves(filled, func(leaf any) any {
+	jsondoc.MapLeaves(filled, func(leaf any) any {
 		_, isNumber := leaf.(json.Number)
-		may = may || isNumber && ref.source == fromResult
+		may = may || isNumber && ref.Source == rules.FromResult
 		if first == "" {
-			may = may || isNumber || moneyText.MatchString(scalar(leaf))
+			may = may || isNumber || moneyText.MatchString(jsondoc.Scalar(leaf))
 		} else {
-			may = may || significantDigits(scalar(leaf)) == first
+			may = may || significantDigits(jsondoc.Scalar(leaf)) == first
 		}
 		return leaf
 	})
@@ -161,7 +168,7 @@ func (c *Config) picks(u *cancel, wanted, given object) bool {
 		}
 	}
 	for name, value := range given {
-		namesTask := slices.ContainsFunc(c.Task.refs(), func(ref part) bool { return strings.HasPrefix(ref.path+".", name+".") })
+		namesTask := slices.ContainsFunc(c.Task.Refs(), func(ref rules.Part) bool { return strings.HasPrefix(ref.Path+".", name+".") })
 		if !sameValue(value, wanted[name]) && (wanted[name] != nil || !namesTask) {
 			return false
 		}
@@ -170,12 +177,12 @@ func (c *Config) picks(u *cancel, wanted, given object) bool {
 }
 
 func sameValue(a, b any) bool {
-	return bytes.Equal(encode(a), encode(b)) || scalar(a) != "" && scalar(a) == scalar(b)
+	return bytes.Equal(jsondoc.Encode(a), jsondoc.Encode(b)) || jsondoc.Scalar(a) != "" && jsondoc.Scalar(a) == jsondoc.Scalar(b)
 }
 
 // cancelEffect takes the call's despite as cited. It also reports whether the tool could have cancelled no other effect.
 func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object, cited string) (_ *mcp.CallToolResult, onlyChoice bool) {
-	task, err := p.config.Task.fill(scope{fromArgs: given})
+	task, err := p.config.Task.Fill(rules.Scope{rules.FromArgs: given})
 	if err != nil {
 		return notDone("%v. Correct that and call again.", err), false
 	}
@@ -205,12 +212,12 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object, cit
 	}
 	picked = where(picked, func(part *client.Claim) bool { return !amendsAny(part, picked) })
 	taskArgs := object{}
-	for _, ref := range p.config.Task.refs() {
-		taskArgs = with(taskArgs, ref.path, at(given, ref.path))
+	for _, ref := range p.config.Task.Refs() {
+		taskArgs = jsondoc.With(taskArgs, ref.Path, jsondoc.At(given, ref.Path))
 	}
 	switch {
 	case len(picked) == 1 && !p.config.offersCancel(picked[0]):
-		return notDone("another part of the task, the step %q, made this, so you may not cancel it. It stands. Tell the user.", clip(picked[0].Step)), false
+		return notDone("another part of the task, the step %q, made this, so you may not cancel it. It stands. Tell the user.", jsondoc.Clip(picked[0].Step)), false
 	case len(picked) == 1 && p.hasUnseenAmendment(picked[0]) && cited != picked[0].Token:
 		return notDone("it has been changed since it was made, perhaps by someone else, and is now:\n%s\nOnly if you want to cancel it even so, call again with %q: %q.",
 			p.describe(picked, taskArgs), despite, picked[0].Token), false
@@ -225,7 +232,7 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object, cit
 	case len(gone) > 0:
 		return p.cancelAgain(ctx, gone[len(gone)-1], standing, taskArgs), false
 	case len(standing) == 0:
-		return notDone("task %q has nothing on record to cancel. If a call's outcome is still unknown, repeat that call first.", clip(task)), false
+		return notDone("task %q has nothing on record to cancel. If a call's outcome is still unknown, repeat that call first.", jsondoc.Clip(task)), false
 	}
 	return notDone("nothing on record is cancelled by exactly these arguments. You have:\n%s", p.describe(standing, taskArgs)), false
 }

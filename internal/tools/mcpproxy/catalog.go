@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"intentledger/internal/tools/jsondoc"
+
 	"github.com/google/jsonschema-go/jsonschema"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 )
@@ -47,7 +49,7 @@ func (p *Proxy) readCatalog(ctx context.Context) (*catalog, error) {
 		}
 		now.tools[t.Name] = t
 	}
-	now.encoded = encode(now.tools)
+	now.encoded = jsondoc.Encode(now.tools)
 	if last := p.catalog.Load(); last != nil && bytes.Equal(last.encoded, now.encoded) {
 		return last, nil
 	}
@@ -74,7 +76,7 @@ func (p *Proxy) stillFits(ctx context.Context, part func(*fitting)) error {
 	}
 	f := fitting{config: p.config, tools: now.tools}
 	part(&f)
-	if err := errors.Join(f.mistakes...); err != nil {
+	if err := errors.Join(f.Mistakes...); err != nil {
 		p.log.Error("calls are refused until the file fits the upstream again", "error", err)
 		return fmt.Errorf("%w (%w)", errMisfit, err)
 	}

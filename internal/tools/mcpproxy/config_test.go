@@ -10,6 +10,9 @@ import (
 	"strings"
 	"testing"
 
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
+
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"golang.org/x/text/encoding/unicode"
@@ -123,14 +126,14 @@ func TestATokenNeverTakesThePlaceOfAnArgument(t *testing.T) {
 	p := &Proxy{config: &Config{}}
 	c := &call{Proxy: p, tool: &tool{Token: "order.meta.ref"}, added: map[string]string{}}
 	refusal, _ := errors.AsType[correction](c.prepare(t.Context(), object{"order": object{"meta": []any{"gift"}}}))
-	if refusal.result == nil || !strings.Contains(string(encode(refusal.result)), "order.meta") {
-		t.Errorf("the call is answered with %s", encode(refusal.result))
+	if refusal.result == nil || !strings.Contains(string(jsondoc.Encode(refusal.result)), "order.meta") {
+		t.Errorf("the call is answered with %s", jsondoc.Encode(refusal.result))
 	}
 }
 
 func TestACallThatRunsOutOfTimeWarnsAgainstAnAlternative(t *testing.T) {
 	c := &call{Proxy: &Proxy{log: slog.New(slog.DiscardHandler)}, params: &mcp.CallToolParamsRaw{}}
-	if told := string(encode(c.refusal(t.Context(), errNoAnswer))); !strings.Contains(told, "do not try an alternative") {
+	if told := string(jsondoc.Encode(c.refusal(t.Context(), errNoAnswer))); !strings.Contains(told, "do not try an alternative") {
 		t.Errorf("the model is told %s", told)
 	}
 }
@@ -154,16 +157,16 @@ func TestMatchersTakeOnlyTheUpstreamsOwnWord(t *testing.T) {
 		{`{"code": -32602, "text": "^sold"}`, answer{err: fmt.Errorf("calling: %w", invalid)}, true},
 		{`{"code": -32005}`, answer{err: &jsonrpc.Error{Code: -32005}}, false},
 	} {
-		var m matcher
-		if err := decode([]byte(c.matcher), reflect.ValueOf(&m).Elem(), ""); err != nil || m.match(c.answer) != c.want {
+		var m rules.Matcher
+		if err := rules.Decode([]byte(c.matcher), &m, ""); err != nil || c.answer.Meets(m) != c.want {
 			t.Errorf("case %d, %s: %v; want %v", i, c.matcher, err, c.want)
 		}
 	}
 }
 
 func TestAResultTooLargeToStoreKeepsItsFields(t *testing.T) {
-	result := &mcp.CallToolResult{Content: []mcp.Content{&mcp.ImageContent{Data: make([]byte, maxPayload)}}, StructuredContent: object{"id": "B1"}}
-	if receipt := (answer{result: result}).receipt(); len(receipt) > maxPayload || at(stored(receipt).document(), "id") != "B1" {
+	result := &mcp.CallToolResult{Content: []mcp.Content{&mcp.ImageContent{Data: make([]byte, jsondoc.MaxPayload)}}, StructuredContent: object{"id": "B1"}}
+	if receipt := (answer{result: result}).Receipt(); len(receipt) > jsondoc.MaxPayload || jsondoc.At(stored(receipt).Document(), "id") != "B1" {
 		t.Errorf("the receipt is %.200s", receipt)
 	}
 }
@@ -182,19 +185,19 @@ func TestAReceiptIsPlainJSONAndRebuildsItsResult(t *testing.T) {
 		if err := a.result.UnmarshalJSON([]byte(c[0])); err != nil {
 			t.Fatal(err)
 		}
-		receipt := a.receipt()
-		if back := stored(receipt); !strings.Contains(string(receipt), c[1]) || back.text() != a.text() || len(back.result.Content) != 1 {
-			t.Errorf("%s is stored as %s, and reads %q", c[0], receipt, back.text())
+		receipt := a.Receipt()
+		if back := stored(receipt); !strings.Contains(string(receipt), c[1]) || back.Text() != a.Text() || len(back.result.Content) != 1 {
+			t.Errorf("%s is stored as %s, and reads %q", c[0], receipt, back.Text())
 		}
 	}
 }
 
 func TestARequestIsJournaledInOneSpellingWithEveryDigit(t *testing.T) {
 	var args object
-	if err := parseJSON([]byte(`{"z": {"b": 9007199254740993, "a": "\u00e9"}, "a": 1}`), &args); err != nil {
+	if err := jsondoc.Parse([]byte(`{"z": {"b": 9007199254740993, "a": "\u00e9"}, "a": 1}`), &args); err != nil {
 		t.Fatal(err)
 	}
-	if got, want := string(encode(args)), `{"a":1,"z":{"a":"é","b":9007199254740993}}`; got != want {
+	if got, want := string(jsondoc.Encode(args)), `{"a":1,"z":{"a":"é","b":9007199254740993}}`; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
@@ -203,14 +206,14 @@ func TestATokenBehindARefIsNotAskedOfTheModel(t *testing.T) {
 	var schema object
 	order := `{"properties":{"key":{},"size":{}},"required":["key","size"]}`
 	text := `{"$defs": {"Order": ` + order + `}, "properties": {"order": {"anyOf": [{"$ref": "#/$defs/Order"}]}, "loop": {"$ref": "#/properties/loop"}}}`
-	if err := parseJSON([]byte(text), &schema); err != nil {
+	if err := jsondoc.Parse([]byte(text), &schema); err != nil {
 		t.Fatal(err)
 	}
 	shown := without(without(schema, "order.key"), "loop.key")
-	if got := string(encode(at(shown, "properties.order.anyOf.0"))); got != `{"properties":{"size":{}},"required":["size"]}` {
+	if got := string(jsondoc.Encode(jsondoc.At(shown, "properties.order.anyOf.0"))); got != `{"properties":{"size":{}},"required":["size"]}` {
 		t.Errorf("the order is shown as %s", got)
 	}
-	if got := string(encode(at(shown, "$defs.Order"))); got != order {
+	if got := string(jsondoc.Encode(jsondoc.At(shown, "$defs.Order"))); got != order {
 		t.Errorf("the shared definition became %s", got)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"intentledger/client/sendonce"
+	"intentledger/internal/tools/rules"
 )
 
 // delivery follows the HTTP requests of one tool call, to learn whether the tool can have run.
@@ -62,7 +63,7 @@ func (d *delivery) turnedAway(why error) {
 
 // httpTransport adds the configured headers, sends each request once, and keeps its call's delivery.
 type httpTransport struct {
-	headers map[string]template
+	headers map[string]rules.Template
 	once    *sendonce.Transport
 }
 
@@ -95,8 +96,6 @@ func (d *delivery) sessionExpired(req *http.Request, res *http.Response) bool {
 	return unknown && req.Header.Get("Mcp-Session-Id") != ""
 }
 
-var errTooManyRequests = errors.New("the server is taking too many requests (HTTP 429)")
-
 // rejection returns nil unless a request was turned away before any tool saw it. These statuses
 // show that only because the request was sent once: a tool's own failure comes with status 200.
 func rejection(res *http.Response, err error) error {
@@ -106,7 +105,7 @@ func rejection(res *http.Response, err error) error {
 	case err != nil:
 		return nil
 	case res.StatusCode == http.StatusTooManyRequests:
-		return errTooManyRequests
+		return rules.ErrTooManyRequests
 	case res.StatusCode == http.StatusUnauthorized:
 		return errors.New("the server does not accept the proxy's credentials (HTTP 401)")
 	}

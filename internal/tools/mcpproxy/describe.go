@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"intentledger/client"
+	"intentledger/internal/tools/jsondoc"
 )
 
 // maxListed bounds the effects that one text describes.
@@ -23,7 +24,7 @@ func (p *Proxy) describe(claims []*client.Claim, taskArgs object) string {
 		line := "- " + describeIntent(claim.Intent) + " at " + claim.Provider
 		req, shown := p.shownCall(claim)
 		if shown {
-			line += fmt.Sprintf(", by %s %s", req.Tool, clip(string(encode(req.Arguments))))
+			line += fmt.Sprintf(", by %s %s", req.Tool, jsondoc.Clip(string(jsondoc.Encode(req.Arguments))))
 		} else if claim.Amount != 0 {
 			line += fmt.Sprintf(", for %d in minor units", claim.Amount)
 		}
@@ -40,14 +41,14 @@ func (p *Proxy) describe(claims []*client.Claim, taskArgs object) string {
 			line += ", for something that has since been cancelled or changed"
 		}
 		if shown { // A repeat of the call would be given the same.
-			line += ". Result: " + strings.Join(strings.Fields(clip(stored(claim.Receipt).text())), " ")
+			line += ". Result: " + strings.Join(strings.Fields(jsondoc.Clip(stored(claim.Receipt).Text())), " ")
 		}
 		if u, args := p.config.cancelCall(claim); u != nil && !isCancelled(claim) && p.config.offersCancel(claim) {
 			args = u.naming(args)
 			for name, value := range taskArgs {
 				args[name] = cmp.Or(args[name], value)
 			}
-			line += fmt.Sprintf(". To cancel: %s %s", u.Tool, encode(args))
+			line += fmt.Sprintf(". To cancel: %s %s", u.Tool, jsondoc.Encode(args))
 		}
 		lines = append(lines, line)
 	}

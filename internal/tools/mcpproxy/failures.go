@@ -9,6 +9,8 @@ import (
 
 	"intentledger/client"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
 )
 
 // Some hosts wait for each answer, and then send a turn's next call whatever that answer was. The proxy
@@ -46,16 +48,16 @@ func (c *Config) wishOf(name string, args object) wish {
 			w.intent = t.readableIntent(own)
 		}
 	}
-	w.arguments = sha256.Sum256(encode(own))
+	w.arguments = sha256.Sum256(jsondoc.Encode(own))
 	return w
 }
 
 // readableIntent is for a call with bad arguments. It has the subject, or failing that the dates.
 func (t *tool) readableIntent(args object) *client.Intent {
-	named, dated, days := reader{args: args}, reader{args: args}, t.slot()
-	subject := named.text(t.Subject)
+	call, days := rules.Scope{rules.FromArgs: args}, t.Slot
+	subject, unnamed := t.Subject.Fill(call)
 	days.Subject = nil
-	if intent := dated.intent(days); named.err != nil && dated.err == nil {
+	if intent, err := days.Intent(call); unnamed != nil && err == nil {
 		return intent
 	}
 	return &client.Intent{Kind: t.Kind, Subject: subject}
@@ -73,7 +75,7 @@ func (w wish) retries(earlier wish) bool {
 }
 
 func sameSlot(a, b *client.Intent) bool {
-	return sameName(a.Kind, b.Kind) && sameName(a.Subject, b.Subject) && a.Span.EqualVT(b.Span)
+	return rules.SameName(a.Kind, b.Kind) && rules.SameName(a.Subject, b.Subject) && a.Span.EqualVT(b.Span)
 }
 
 // A failedCall did not get exactly what it asked for.
@@ -93,7 +95,7 @@ type failedCall struct {
 // stops reports whether a call for this intent must be confirmed. Another try at the same kind need not
 // be, nor a call for what the failed one lacked. One that needs the failed one is judged by its needs.
 func (f failedCall) stops(e *client.Effect) bool {
-	return !sameName(f.intent.Kind, e.Intent.Kind) && !isNeeded(e.Intent, f.needs) && !isNeeded(f.intent, e.Needs)
+	return !rules.SameName(f.intent.Kind, e.Intent.Kind) && !isNeeded(e.Intent, f.needs) && !isNeeded(f.intent, e.Needs)
 }
 
 func isNeeded(intent *client.Intent, needs []*client.Need) bool {
@@ -104,10 +106,8 @@ func isNeeded(intent *client.Intent, needs []*client.Need) bool {
 // is asked to confirm a call. Which slots overlap is for the ledger to say.
 func sameTopic(a, b *client.Intent) bool {
 	anySubject := ledger.Normalize(a.Subject) == "" || ledger.Normalize(b.Subject) == ""
-	return sameName(a.Kind, b.Kind) && (anySubject || sameName(a.Subject, b.Subject))
+	return rules.SameName(a.Kind, b.Kind) && (anySubject || rules.SameName(a.Subject, b.Subject))
 }
-
-func sameName(a, b string) bool { return ledger.Normalize(a) == ledger.Normalize(b) }
 
 // noteFailure puts a failure in the place of those that it tried again. A call that was held back has tried nothing.
 func (s *session) noteFailure(task string, f failedCall) {
@@ -168,7 +168,7 @@ func (s *session) failures(task string) (all []failedCall) {
 func (s *session) refuseAfterFailure(task, cited string, intent *client.Intent, stops func(failedCall) bool) *mcp.CallToolResult {
 	failures := s.failures(task)
 	triesAgain := func(earlier failedCall) bool {
-		anotherGuests := sameName(earlier.intent.Kind, intent.Kind) && !sameTopic(earlier.intent, intent)
+		anotherGuests := rules.SameName(earlier.intent.Kind, intent.Kind) && !sameTopic(earlier.intent, intent)
 		return !stops(earlier) && !anotherGuests
 	}
 	for _, f := range slices.Backward(failures) {
@@ -177,7 +177,7 @@ func (s *session) refuseAfterFailure(task, cited string, intent *client.Intent, 
 		}
 		if cited != f.token {
 			return notDone("an earlier call of %q did not go as asked, so this one was not sent. Read that call's answer, and put it right first if you can. Only if this call is right even so, call again with %q: %q.",
-				clip(f.tool), despite, f.token)
+				jsondoc.Clip(f.tool), despite, f.token)
 		}
 		s.forgetFailures(task, failures)
 		break

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"strings"
 
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
+
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 )
 
@@ -13,32 +16,32 @@ func (c *Config) fit(tools map[string]*mcp.Tool) error {
 	for _, name := range c.ReadOnly {
 		f.has("read_only", name)
 	}
-	for _, name := range sorted(c.Providers) {
+	for _, name := range rules.Sorted(c.Providers) {
 		f.provider(name)
 	}
-	return errors.Join(f.mistakes...)
+	return errors.Join(f.Mistakes...)
 }
 
 // fitting collects the ways in which a configuration does not fit the upstream's tools.
 type fitting struct {
-	mistakes
+	rules.Mistakes
 	config *Config
 	tools  map[string]*mcp.Tool
 }
 
 func (f *fitting) has(key, name string) bool {
 	if f.tools[name] == nil {
-		f.add(true, key, "the upstream has no tool %q; it has %s", name, clip(strings.Join(sorted(f.tools), ", ")))
+		f.Add(true, key, "the upstream has no tool %q; it has %s", name, jsondoc.Clip(strings.Join(rules.Sorted(f.tools), ", ")))
 	}
 	return f.tools[name] != nil
 }
 
 func (f *fitting) takes(key, name, path string) {
-	f.add(f.tools[name] != nil && !mayHave(f.tools[name].InputSchema, path), key, "%s has no argument %q", name, path)
+	f.Add(f.tools[name] != nil && !mayHave(f.tools[name].InputSchema, path), key, "%s has no argument %q", name, path)
 }
 
 func (f *fitting) returns(key, name, path string) {
-	f.add(f.tools[name] != nil && !mayReturn(f.tools[name].OutputSchema, path), key, "the result of %s has no field %q", name, path)
+	f.Add(f.tools[name] != nil && !mayReturn(f.tools[name].OutputSchema, path), key, "the result of %s has no field %q", name, path)
 }
 
 // provider checks a provider's protected tools, its check and its cancel.
@@ -48,7 +51,7 @@ func (f *fitting) provider(name string) {
 		f.chore("providers."+name+".check", k.Tool, k.Arguments)
 	}
 	f.cancel(name)
-	for _, tool := range sorted(f.config.Tools) {
+	for _, tool := range rules.Sorted(f.config.Tools) {
 		if f.config.Tools[tool].Provider == name {
 			f.tool(tool)
 		}
@@ -61,16 +64,16 @@ func (f *fitting) cancel(provider string) {
 	}
 }
 
-func (f *fitting) chore(key, name string, args arguments) {
+func (f *fitting) chore(key, name string, args rules.Arguments) {
 	if !f.has(key+".tool", name) {
 		return
 	}
-	for _, arg := range sorted(args) {
+	for _, arg := range rules.Sorted(args) {
 		f.takes(key+".arguments", name, arg)
 	}
-	required, _ := at(f.tools[name].InputSchema, "required").([]any)
+	required, _ := jsondoc.At(f.tools[name].InputSchema, "required").([]any)
 	for _, arg := range required {
-		f.add(args[scalar(arg)] == nil, key+".arguments", "%s also needs %q", name, arg)
+		f.Add(args[jsondoc.Scalar(arg)] == nil, key+".arguments", "%s also needs %q", name, arg)
 	}
 }
 
@@ -80,22 +83,22 @@ func (f *fitting) tool(name string) {
 		return
 	}
 	templates := t.templates()
-	for _, field := range sorted(templates) {
-		for _, ref := range templates[field].refs() {
-			f.takes(key+"."+field, name, ref.path)
+	for _, field := range rules.Sorted(templates) {
+		for _, ref := range templates[field].Refs() {
+			f.takes(key+"."+field, name, ref.Path)
 		}
 	}
-	for _, ref := range t.Charged.refs() {
-		f.returns(key+".charged", name, ref.path)
+	for _, ref := range t.Charged.Refs() {
+		f.returns(key+".charged", name, ref.Path)
 	}
 	if t.Token != "" {
 		f.takes(key+".token", name, t.Token)
 	}
-	for _, arg := range sorted(t.Amends) {
+	for _, arg := range rules.Sorted(t.Amends) {
 		f.takes(key+"."+t.namingKey(), name, arg)
 	}
 	for _, arg := range t.addedArguments() {
-		f.add(at(f.tools[name].InputSchema, "properties."+arg) != nil, key, "has an argument %s of its own, which the proxy needs", arg)
+		f.Add(jsondoc.At(f.tools[name].InputSchema, "properties."+arg) != nil, key, "has an argument %s of its own, which the proxy needs", arg)
 	}
 	p := f.config.Providers[t.Provider]
 	if p.Check != nil {
@@ -107,28 +110,28 @@ func (f *fitting) tool(name string) {
 }
 
 // supplies checks that a tool's call and result have what a chore's arguments read.
-func (f *fitting) supplies(key, name string, args arguments) {
-	for _, ref := range refsIn(object(args)) {
-		switch ref.source {
-		case fromArgs:
-			f.takes(key, name, ref.path)
-		case fromResult:
-			f.returns(key, name, ref.path)
+func (f *fitting) supplies(key, name string, args rules.Arguments) {
+	for _, ref := range rules.RefsIn(object(args)) {
+		switch ref.Source {
+		case rules.FromArgs:
+			f.takes(key, name, ref.Path)
+		case rules.FromResult:
+			f.returns(key, name, ref.Path)
 		}
 	}
 }
 
 // mayReturn allows for a result that is JSON in a text, whose schema is only a wrapper.
 func mayReturn(schema any, path string) bool {
-	properties, _ := at(schema, "properties").(object)
-	wrapsText := len(properties) == 1 && at(properties, "result.type") == "string"
+	properties, _ := jsondoc.At(schema, "properties").(object)
+	wrapsText := len(properties) == 1 && jsondoc.At(properties, "result.type") == "string"
 	return wrapsText || mayHave(schema, path)
 }
 
 // mayHave is false only if the schema lists its properties, and path is not among them.
 func mayHave(schema any, path string) bool {
 	for name := range strings.SplitSeq(path, ".") {
-		properties, _ := at(schema, "properties").(object)
+		properties, _ := jsondoc.At(schema, "properties").(object)
 		if len(properties) == 0 {
 			return true
 		}

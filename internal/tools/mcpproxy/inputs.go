@@ -3,11 +3,11 @@ package mcpproxy
 import (
 	"cmp"
 	"errors"
-	"os"
 	"regexp"
-	"strings"
 
 	"intentledger/client"
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
 )
 
 // Any proxy may be given a chore for any task. So the values in a check's or a cancel's arguments
@@ -26,7 +26,7 @@ type request struct {
 func (c *Config) requestFor(tool string, args object) request {
 	req := request{Tool: tool, Arguments: args, Env: object{}}
 	for _, name := range c.variablesOf(c.Tools[tool].Provider) {
-		req.Env[name] = variable(name)
+		req.Env[name] = rules.Variable(name)
 	}
 	return req
 }
@@ -45,18 +45,16 @@ func (c *Config) variablesOf(provider string) (names []string) {
 			all = append(all, object(t.Amends))
 		}
 	}
-	for _, ref := range refsIn(all) {
-		if ref.source == fromEnv {
-			names = append(names, ref.path)
+	for _, ref := range rules.RefsIn(all) {
+		if ref.Source == rules.FromEnv {
+			names = append(names, ref.Path)
 		}
 	}
 	return names
 }
 
-func variable(name string) string { return strings.TrimSpace(os.Getenv(name)) }
-
 func journaled(claim *client.Claim) (req request, err error) {
-	if err = parseJSON(claim.Request, &req); err == nil && (req.Tool == "" || req.Arguments == nil) {
+	if err = jsondoc.Parse(claim.Request, &req); err == nil && (req.Tool == "" || req.Arguments == nil) {
 		err = errors.New("the claim was not made by a proxy")
 	}
 	return req, err
@@ -72,28 +70,28 @@ func (c *Config) toolOf(claim *client.Claim) *tool {
 }
 
 // argumentsFor fills in arguments from a claim.
-func (c *Config) argumentsFor(a arguments, claim *client.Claim) (object, error) {
-	return a.fill(c.scopeOf(claim))
+func (c *Config) argumentsFor(a rules.Arguments, claim *client.Claim) (object, error) {
+	return a.Fill(c.scopeOf(claim))
 }
 
 // cancelArguments name an effect by its first call. Their key is that of the effect as it is now.
 func (c *Config) cancelArguments(u *cancel, effect *client.Claim) (object, error) {
 	values := c.scopeOf(original(effect))
-	values[fromCancelKey] = client.CancelKey(effect)
-	return u.Arguments.fill(values)
+	values[rules.FromCancelKey] = client.CancelKey(effect)
+	return u.Arguments.Fill(values)
 }
 
-func (c *Config) scopeOf(claim *client.Claim) scope {
+func (c *Config) scopeOf(claim *client.Claim) rules.Scope {
 	req, err := journaled(claim)
 	if err != nil { // An SDK's request is the arguments themselves.
 		req = request{}
-		_ = parseJSON(claim.Request, &req.Arguments) // If it is no object, {args.NAME} has no value.
+		_ = jsondoc.Parse(claim.Request, &req.Arguments) // If it is no object, {args.NAME} has no value.
 	}
-	return scope{
-		fromToken:  *cmp.Or(req.Key, &claim.Token),
-		fromArgs:   req.Arguments,
-		fromResult: stored(claim.Receipt).document(),
-		fromEnv:    merged(c.variablesImpliedBy(claim), req.Env),
+	return rules.Scope{
+		rules.FromToken:  *cmp.Or(req.Key, &claim.Token),
+		rules.FromArgs:   req.Arguments,
+		rules.FromResult: stored(claim.Receipt).Document(),
+		rules.FromEnv:    jsondoc.Merged(c.variablesImpliedBy(claim), req.Env),
 	}
 }
 
@@ -102,23 +100,23 @@ func (c *Config) scopeOf(claim *client.Claim) scope {
 // the task's name shows.
 func (c *Config) variablesImpliedBy(claim *client.Claim) object {
 	values := object{}
-	if !c.Task.pattern(func(p part) bool { return p.source != "" }).MatchString(claim.Task) {
-		return c.Task.variablesIn(claim.Task)
+	if !pattern(c.Task, func(p rules.Part) bool { return p.Source != "" }).MatchString(claim.Task) {
+		return variablesIn(c.Task, claim.Task)
 	}
 	for _, name := range c.variablesOf(claim.Provider) {
-		values[name] = variable(name)
+		values[name] = rules.Variable(name)
 	}
 	return values
 }
 
 // pattern matches the texts that a template can give, with a group for each open part.
-func (t template) pattern(open func(part) bool) *regexp.Regexp {
+func pattern(t rules.Template, open func(rules.Part) bool) *regexp.Regexp {
 	expression := ""
 	for _, p := range t {
 		if open(p) {
 			expression += "(.+)"
 		} else {
-			expression += regexp.QuoteMeta(p.text)
+			expression += regexp.QuoteMeta(p.Text)
 		}
 	}
 	return regexp.MustCompile("(?s)^" + expression + "$")
@@ -126,16 +124,16 @@ func (t template) pattern(open func(part) bool) *regexp.Regexp {
 
 // variablesIn reads a variable back from a filled template. With several placeholders a text
 // could be split in more than one way, so it reads none.
-func (t template) variablesIn(text string) object {
-	var open []part
-	groups := t.pattern(func(p part) bool {
-		if p.path != "" {
+func variablesIn(t rules.Template, text string) object {
+	var open []rules.Part
+	groups := pattern(t, func(p rules.Part) bool {
+		if p.Path != "" {
 			open = append(open, p)
 		}
-		return p.path != ""
+		return p.Path != ""
 	}).FindStringSubmatch(text)
-	if len(groups) != 2 || open[0].source != "" {
+	if len(groups) != 2 || open[0].Source != "" {
 		return nil
 	}
-	return object{open[0].path: groups[1]}
+	return object{open[0].Path: groups[1]}
 }

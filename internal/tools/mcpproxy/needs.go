@@ -10,6 +10,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"intentledger/client"
+	"intentledger/internal/tools/jsondoc"
 )
 
 // The proxy finishes no step, so the ledger never stops it over an effect that has lost what it was
@@ -22,7 +23,7 @@ const putItRight = "If it is no longer wanted or its amount is wrong, cancel it 
 
 func (c *call) repeats(claim *client.Claim) bool {
 	req, err := journaled(claim)
-	return err == nil && req.Tool == c.params.Name && bytes.Equal(encode(req.Arguments), encode(c.args))
+	return err == nil && req.Tool == c.params.Name && bytes.Equal(jsondoc.Encode(req.Arguments), jsondoc.Encode(c.args))
 }
 
 // keepOnNewNeeds gives the unfounded effect that keep_as_is names the call's needs, if the call repeats it.

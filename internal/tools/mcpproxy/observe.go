@@ -7,6 +7,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"intentledger/client"
+	"intentledger/internal/tools/jsondoc"
 )
 
 // ObserveOnly makes the proxy protect nothing: it lists every tool, and sends each call that changes no
@@ -42,11 +43,11 @@ func (p *Proxy) observe(ctx context.Context, params *mcp.CallToolParamsRaw) (*mc
 
 // judgeAround calls send as the effect's call, unless the arguments make no effect.
 func (p *Proxy) judgeAround(ctx context.Context, t *tool, params *mcp.CallToolParamsRaw, send func() answer) error {
-	args, err := parseArguments(params.Arguments)
+	args, err := jsondoc.ParseObject(params.Arguments)
 	if err != nil {
 		return err
 	}
-	key := scalar(at(args, t.Token))
+	key := jsondoc.Scalar(jsondoc.At(args, t.Token))
 	args = t.withToken(args, nil)
 	step, effect, err := t.effect(args)
 	if err != nil {
@@ -54,7 +55,7 @@ func (p *Proxy) judgeAround(ctx context.Context, t *tool, params *mcp.CallToolPa
 	}
 	req := p.config.requestFor(params.Name, args)
 	req.Key = &key
-	effect.Request = encode(req)
+	effect.Request = jsondoc.Encode(req)
 	effect.Call = func(_ context.Context, g *client.Grant) ([]byte, error) {
 		if key != "" { // A check looks for the agent's key. Without one, its miss must free nothing.
 			if _, err := g.ReadToken(); err != nil {
@@ -64,7 +65,7 @@ func (p *Proxy) judgeAround(ctx context.Context, t *tool, params *mcp.CallToolPa
 		if errors.Is(send().err, errNeedsInput) { // The call that brings the answers is the one to record.
 			return nil, client.Declined(errNeedsInput)
 		}
-		return p.record(t, send(), g)
+		return t.Conclude(send(), g, p.log)
 	}
 	if _, ours := p.config.Budgets[effect.Budget]; ours {
 		// The client sends this in the background, and logs a failure.

@@ -8,6 +8,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"intentledger/client"
+	"intentledger/internal/tools/jsondoc"
 )
 
 // replyTo tells the agent how its call ended. That is the upstream's own answer wherever it tells the whole story.
@@ -27,15 +28,15 @@ func (c *call) replyTo(ctx context.Context, done client.Performed, err error) re
 	case !errors.Is(err, client.ErrNotPerformed):
 		// Not even a clear answer is final unless the ledger has recorded it: a late success
 		// may be cancelled as a stray, and a check may repeat a call that was declined.
-		return refused(failure("Outcome unknown: the call may have taken effect (its answer: %s). Do not try an alternative. Repeat this exact call later, which is safe, or tell the user.", clip(a.text())))
+		return refused(failure("Outcome unknown: the call may have taken effect (its answer: %s). Do not try an alternative. Repeat this exact call later, which is safe, or tell the user.", jsondoc.Clip(a.Text())))
 	case a.neverRan != nil:
-		return refused(notDone("%s, so the call had no effect. Repeat it later, or tell the user.", clip(a.neverRan.Error())))
-	case c.tool.declined(*a):
+		return refused(notDone("%s, so the call had no effect. Repeat it later, or tell the user.", jsondoc.Clip(a.neverRan.Error())))
+	case c.tool.WasDeclined(*a):
 		return reply{result: a.result, err: a.err}
-	case c.tool.succeeded(*a):
+	case c.tool.Succeeded(*a):
 		return refused(failure("The call took effect, but it has since failed or been cancelled. Check what it was for before you repeat it."))
 	default:
-		return refused(notDone("the call failed (%s), and the provider has confirmed that it had no effect. You may try again, or choose something else.", clip(a.text())))
+		return refused(notDone("the call failed (%s), and the provider has confirmed that it had no effect. You may try again, or choose something else.", jsondoc.Clip(a.Text())))
 	}
 }
 
@@ -52,14 +53,14 @@ func (c *call) replyToEffect(ctx context.Context, done client.Performed) reply {
 	switch a := c.answer; {
 	case a == nil:
 		withNote(result, "This exact call was already made, and was not made again. Above is its result.")
-	case c.tool.succeeded(*a):
+	case c.tool.Succeeded(*a):
 		result = a.result
 	default:
-		withNote(result, fmt.Sprintf("The call had no clear answer (%s), but the provider has confirmed that it took effect. Above is the provider's record.", clip(a.text())))
+		withNote(result, fmt.Sprintf("The call had no clear answer (%s), but the provider has confirmed that it took effect. Above is the provider's record.", jsondoc.Clip(a.Text())))
 	}
 	if done.AmendedTo != nil {
 		withNote(result, "It has been changed since, and is now:\n"+c.describe(c.whole(ctx, []*client.Claim{now}), c.taskArguments()))
-		if c.tool.Amends != nil && !c.tool.isFollowUp() && c.tool.Adds == nil && c.tool.Subtracts == nil {
+		if c.tool.Amends != nil && !c.tool.IsFollowUp() && c.tool.Adds == nil && c.tool.Subtracts == nil {
 			withNote(result, fmt.Sprintf("Only if you need to change it back, call again with %q: %q.", inAdditionTo, now.Token))
 		}
 	}
@@ -79,7 +80,7 @@ func (c *call) replyToEffect(ctx context.Context, done client.Performed) reply {
 // a new effect whose slot and stated amount have outlasted its amendments is known to be.
 func (c *call) isOvertaken(done client.Performed) bool {
 	now := done.AmendedTo
-	return now != nil && !c.tool.isFollowUp() && (c.tool.Amends != nil || !now.Intent.EqualVT(done.Intent) || !sameAmount(now.Amount, done.Amount))
+	return now != nil && !c.tool.IsFollowUp() && (c.tool.Amends != nil || !now.Intent.EqualVT(done.Intent) || !sameAmount(now.Amount, done.Amount))
 }
 
 // sameAmount is false for 0, which is also the amount of an effect that has none on record.

@@ -4,46 +4,45 @@ import (
 	"bytes"
 	"slices"
 
+	"intentledger/internal/tools/jsondoc"
+
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 )
 
 // A receipt is the answer's own JSON, such as {"id": "B1"}, so that a worker in any SDK can read it.
 // An answer that is plain text is stored as a JSON string.
 
-// maxPayload is the ledger's limit on a request or a receipt.
-const maxPayload = 1 << 20
-
 // wholeResult is the field of a receipt that holds the MCP result, if the other fields cannot rebuild it.
 const wholeResult = "_mcp"
 
-// receipt is the result as the ledger stores it. One that is too large loses its content
+// Receipt is the result as the ledger stores it. One that is too large loses its content
 // rather than its commit.
-func (a answer) receipt() []byte {
+func (a answer) Receipt() []byte {
 	value := a.value()
-	plain := encode(value)
-	if text := []byte(a.text()); sameJSON(text, plain) {
+	plain := jsondoc.Encode(value)
+	if text := []byte(a.Text()); sameJSON(text, plain) {
 		plain = text // A replay then has the very same text.
 	}
-	if len(plain) <= maxPayload && sameResult(stored(plain), a) {
+	if len(plain) <= jsondoc.MaxPayload && sameResult(stored(plain), a) {
 		return plain
 	}
 	fields, _ := value.(object)
-	shortened := textResult("The result was too large to store. It began: " + clip(a.text()))
+	shortened := textResult("The result was too large to store. It began: " + jsondoc.Clip(a.Text()))
 	for _, result := range []*mcp.CallToolResult{a.result, shortened} {
-		if data := encode(with(fields, wholeResult, asDocument(result))); len(data) <= maxPayload {
+		if data := jsondoc.Encode(jsondoc.With(fields, wholeResult, asDocument(result))); len(data) <= jsondoc.MaxPayload {
 			return data
 		}
 	}
-	return answer{result: shortened}.receipt()
+	return answer{result: shortened}.Receipt()
 }
 
 // value is all the answer's fields in one object, or else its JSON, or else its text.
 func (a answer) value() any {
-	all := a.document()
+	all := a.Document()
 	var fields object
 	for _, reading := range slices.Backward(all) {
 		more, _ := reading.(object)
-		fields = merged(fields, more)
+		fields = jsondoc.Merged(fields, more)
 	}
 	switch {
 	case len(fields) > 0:
@@ -51,12 +50,12 @@ func (a answer) value() any {
 	case len(all) > 0:
 		return all[0]
 	}
-	return a.text()
+	return a.Text()
 }
 
 func sameJSON(text, encoded []byte) bool {
 	var doc any
-	return parseJSON(text, &doc) == nil && bytes.Equal(encode(doc), encoded)
+	return jsondoc.Parse(text, &doc) == nil && bytes.Equal(jsondoc.Encode(doc), encoded)
 }
 
 // sameResult ignores how a text spells its JSON, and whether structured content repeats the text.
@@ -70,30 +69,30 @@ func (a answer) essence() []byte {
 	for _, content := range a.result.Content {
 		text, isText := content.(*mcp.TextContent)
 		var doc any
-		if !isText || parseJSON([]byte(text.Text), &doc) != nil {
+		if !isText || jsondoc.Parse([]byte(text.Text), &doc) != nil {
 			doc = asDocument(content)
 		}
-		parts = append(parts, encode(doc))
+		parts = append(parts, jsondoc.Encode(doc))
 	}
 	if a.result.StructuredContent != nil {
-		parts = append(parts, encode(a.result.StructuredContent))
+		parts = append(parts, jsondoc.Encode(a.result.StructuredContent))
 	}
 	if meta := forwardable(a.result.Meta); len(meta) > 0 {
-		parts = append(parts, encode(meta))
+		parts = append(parts, jsondoc.Encode(meta))
 	}
 	return bytes.Join(slices.CompactFunc(parts, bytes.Equal), []byte("\n"))
 }
 
 func asDocument(message interface{ MarshalJSON() ([]byte, error) }) (doc any) {
 	data, _ := message.MarshalJSON() // It was decoded from JSON.
-	_ = parseJSON(data, &doc)
+	_ = jsondoc.Parse(data, &doc)
 	return doc
 }
 
 // stored is the inverse of receipt. It also reads a receipt from a person or an SDK.
 func stored(receipt []byte) answer {
 	var doc any
-	if parseJSON(receipt, &doc) != nil {
+	if jsondoc.Parse(receipt, &doc) != nil {
 		return answer{result: textResult(string(receipt))}
 	}
 	if text, ok := doc.(string); ok {
@@ -101,7 +100,7 @@ func stored(receipt []byte) answer {
 	}
 	fields, _ := doc.(object)
 	if result := asResult(fields[wholeResult]); result != nil {
-		return answer{result: result, fields: with(fields, wholeResult, nil)}
+		return answer{result: result, fields: jsondoc.With(fields, wholeResult, nil)}
 	}
 	if result := asResult(fields); result != nil { // Release 0.2 stored the MCP result itself.
 		return answer{result: result}
@@ -124,7 +123,7 @@ func asResult(doc any) *mcp.CallToolResult {
 		}
 	}
 	result := new(mcp.CallToolResult)
-	if fields["content"] == nil && fields["structuredContent"] == nil || result.UnmarshalJSON(encode(fields)) != nil {
+	if fields["content"] == nil && fields["structuredContent"] == nil || result.UnmarshalJSON(jsondoc.Encode(fields)) != nil {
 		return nil
 	}
 	result.IsError = false // A check may have learnt of the effect from an error.

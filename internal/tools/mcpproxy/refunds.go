@@ -10,7 +10,7 @@ import (
 // refundLeftOut is empty unless a payment may take an earlier refund back. The model's amount goes out as it is,
 // so the ledger cannot take the refund off, as it does for an SDK.
 func (c *call) refundLeftOut(g *client.Grant) (advice string) {
-	if !c.tool.pays() || c.effect.Purpose == client.Hold {
+	if !c.tool.Pays() || c.effect.Purpose == client.Hold {
 		return ""
 	}
 	own := c.refundsOfOwnSale(g)

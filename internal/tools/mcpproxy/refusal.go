@@ -11,6 +11,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"intentledger/client"
+	"intentledger/internal/tools/jsondoc"
 )
 
 // failure is a tool error, which hosts show to the model. A protocol error they often do not.
@@ -27,11 +28,11 @@ func notDone(format string, args ...any) *mcp.CallToolResult {
 
 // advised gives a refusal in the ledger's own words.
 func advised(err error) *mcp.CallToolResult {
-	return notDone("%s", strings.TrimPrefix(cmp.Or(client.Advice(err), clip(err.Error())), "Not done: "))
+	return notDone("%s", strings.TrimPrefix(cmp.Or(client.Advice(err), jsondoc.Clip(err.Error())), "Not done: "))
 }
 
 func unreadLedger(err error) *mcp.CallToolResult {
-	return notDone("the ledger could not be read (%s). Repeat this call later, or tell the user.", clip(err.Error()))
+	return notDone("the ledger could not be read (%s). Repeat this call later, or tell the user.", jsondoc.Clip(err.Error()))
 }
 
 // refusal says why a call was not sent, and what the model can do next.
@@ -81,11 +82,11 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 	case errors.Is(err, client.ErrOverBudget):
 		return notDone("%v (amounts are in minor units, such as cents). Choose something cheaper, or tell the user.", err)
 	case errors.Is(err, client.ErrInvalid):
-		return notDone("%s. Correct that and call again.", clip(err.Error()))
+		return notDone("%s. Correct that and call again.", jsondoc.Clip(err.Error()))
 	}
 	c.log.Warn("a call was not made", "tool", c.params.Name, "task", c.step.Task, "error", err)
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDenied) {
-		return notDone("the ledger is not set up for this call (%s). Tell the user.", clip(err.Error()))
+		return notDone("the ledger is not set up for this call (%s). Tell the user.", jsondoc.Clip(err.Error()))
 	}
 	if unavailable, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(unavailable.Message, "HELD:") {
 		return notDone("the ledger that guards against duplicates is on hold until an operator releases it. Do not try an alternative. Tell the user.")
@@ -110,9 +111,9 @@ func (c *call) standsNow(err error) string {
 
 // taskArguments are the call's values for the top-level task's placeholders.
 func (c *call) taskArguments() object {
-	args, own := object{}, c.tool.Task.refs()
-	for i, ref := range c.config.Task.refs() {
-		args = with(args, ref.path, at(c.args, own[i].path))
+	args, own := object{}, c.tool.Task.Refs()
+	for i, ref := range c.config.Task.Refs() {
+		args = jsondoc.With(args, ref.Path, jsondoc.At(c.args, own[i].Path))
 	}
 	return args
 }

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"intentledger/internal/tools/jsondoc"
+
 	"github.com/google/jsonschema-go/jsonschema"
 )
 
@@ -22,10 +24,10 @@ func withoutIn(root, schema object, path string, depth int) object {
 	if depth > maxSchemaDepth {
 		return schema
 	}
-	pointer, local := strings.CutPrefix(scalar(schema["$ref"]), "#/")
-	if target, ok := at(root, strings.ReplaceAll(pointer, "/", ".")).(object); local && ok {
+	pointer, local := strings.CutPrefix(jsondoc.Scalar(schema["$ref"]), "#/")
+	if target, ok := jsondoc.At(root, strings.ReplaceAll(pointer, "/", ".")).(object); local && ok {
 		inlined := maps.Clone(target)
-		maps.Copy(inlined, with(schema, "$ref", nil))
+		maps.Copy(inlined, jsondoc.With(schema, "$ref", nil))
 		return withoutIn(root, inlined, path, depth+1)
 	}
 	for _, keyword := range []string{"allOf", "anyOf", "oneOf"} {
@@ -37,25 +39,25 @@ func withoutIn(root, schema object, path string, depth int) object {
 			}
 		}
 		if branches != nil {
-			schema = with(schema, keyword, branches)
+			schema = jsondoc.With(schema, keyword, branches)
 		}
 	}
 	name, rest, nested := strings.Cut(path, ".")
 	if nested {
-		if child, ok := at(schema, "properties."+name).(object); ok {
-			return with(schema, "properties."+name, withoutIn(root, child, rest, depth))
+		if child, ok := jsondoc.At(schema, "properties."+name).(object); ok {
+			return jsondoc.With(schema, "properties."+name, withoutIn(root, child, rest, depth))
 		}
 		return schema
 	}
 	if required, ok := schema["required"].([]any); ok {
-		schema = with(schema, "required", slices.DeleteFunc(slices.Clone(required), func(v any) bool { return v == name }))
+		schema = jsondoc.With(schema, "required", slices.DeleteFunc(slices.Clone(required), func(v any) bool { return v == name }))
 	}
-	return with(schema, "properties."+name, nil)
+	return jsondoc.With(schema, "properties."+name, nil)
 }
 
 func validator(schema any) (*jsonschema.Resolved, error) {
 	var s jsonschema.Schema
-	if err := s.UnmarshalJSON(encode(schema)); err != nil {
+	if err := s.UnmarshalJSON(jsondoc.Encode(schema)); err != nil {
 		return nil, err
 	}
 	resolved, err := s.Resolve(nil)
@@ -71,14 +73,14 @@ func validator(schema any) (*jsonschema.Resolved, error) {
 
 // validate judges multipleOf in decimal. The library divides binary floats, for which 289.02 is no multiple of 0.01.
 func validate(schema *jsonschema.Resolved, args object) error {
-	doc := withFloats(args)
+	doc := jsondoc.WithFloats(args)
 	err := schema.Validate(doc)
 	var written any
-	if err == nil || json.Unmarshal(encode(schema.Schema()), &written) != nil {
+	if err == nil || json.Unmarshal(jsondoc.Encode(schema.Schema()), &written) != nil {
 		return err
 	}
 	var numbers []float64
-	mapLeaves(doc, func(v any) any {
+	jsondoc.MapLeaves(doc, func(v any) any {
 		if n, ok := v.(float64); ok {
 			numbers = append(numbers, n)
 		}

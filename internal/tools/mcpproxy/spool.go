@@ -13,6 +13,8 @@ import (
 
 	"intentledger/client"
 	"intentledger/internal/common/durable"
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
 )
 
 // A call that cannot reach the ledger cannot leave its note there. But a host starts all of its proxies on one
@@ -26,7 +28,7 @@ type spooledNote struct {
 
 func (p *Proxy) spoolOf(task string) (string, error) {
 	cache, err := os.UserCacheDir()
-	return filepath.Join(cache, "intentledger", "failed-calls", fmt.Sprintf("%x", sha256.Sum256(encode([]string{p.ledgerName, task})))), err
+	return filepath.Join(cache, "intentledger", "failed-calls", fmt.Sprintf("%x", sha256.Sum256(jsondoc.Encode([]string{p.ledgerName, task})))), err
 }
 
 func (p *Proxy) spoolFailure(task string, intent *client.Intent) {
@@ -35,7 +37,7 @@ func (p *Proxy) spoolFailure(task string, intent *client.Intent) {
 		err = durable.MakeDir(folder)
 	}
 	if err == nil {
-		note := encode(spooledNote{failureNote{p.session.id, slotDigest(task, intent)}, intent.Kind})
+		note := jsondoc.Encode(spooledNote{failureNote{p.session.id, slotDigest(task, intent)}, intent.Kind})
 		err = durable.WriteFile(filepath.Join(folder, fmt.Sprintf("%x", sha256.Sum256(note))), note, 0o600)
 	}
 	if err != nil {
@@ -60,7 +62,7 @@ func (c *call) journalSpooled(ctx context.Context) error {
 		if text, err := os.ReadFile(path); errors.Is(err, fs.ErrNotExist) || json.Unmarshal(text, &note) != nil {
 			continue // Another proxy has taken it, or is writing it.
 		}
-		if err := c.journalApart(ctx, c.step.Task, &client.Intent{Kind: note.Kind}, note.failureNote); isOutage(err) || ctx.Err() != nil {
+		if err := c.journalApart(ctx, c.step.Task, &client.Intent{Kind: note.Kind}, note.failureNote); rules.IsOutage(err) || ctx.Err() != nil {
 			return cmp.Or(err, context.Cause(ctx))
 		} else if err != nil {
 			c.warnUnjournaled(c.step.Task, err)

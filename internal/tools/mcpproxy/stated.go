@@ -1,14 +1,18 @@
 package mcpproxy
 
-import "slices"
+import (
+	"slices"
+
+	"intentledger/internal/tools/rules"
+)
 
 // The ledger refuses a call whose money it would have to guess at. A model cannot mend that, so
 // the file that would make such a call is refused at the start.
 
-func (c *Config) validateStatedMoney(m *mistakes) {
-	for _, name := range sorted(c.Tools) {
+func (c *Config) validateStatedMoney(m *rules.Mistakes) {
+	for _, name := range rules.Sorted(c.Tools) {
 		switch t, key := c.Tools[name], "tools."+name; {
-		case t.isFollowUp(): // It has its sale's currency and needs.
+		case t.IsFollowUp(): // It has its sale's currency and needs.
 		case t.Amends != nil:
 			c.validateAmendedMoney(m, key, t)
 		default:
@@ -17,39 +21,29 @@ func (c *Config) validateStatedMoney(m *mistakes) {
 	}
 }
 
-func (c *Config) validateSale(m *mistakes, key string, t *tool) {
-	if currency := c.Currencies[t.Budget]; t.Purpose != "" && t.Currency == nil && currency != "" {
-		t.Currency = template{{text: currency}} // The ledger does not have the budget yet at a task's first call.
-	}
-	looksLikeCharge := sameName(t.Kind, paymentKind) || t.Amount != nil && t.Needs != nil
-	m.add(t.Purpose == "" && looksLikeCharge, key+".purpose",
-		`is needed for a payment, or an amount with needs: "charge" takes money, "hold" sets it aside, and "book" has a price that another call pays`)
-	m.add(t.Purpose != "" && c.lacksCurrency(t), key+".currency", `is needed with an amount and a purpose, such as "eur", unless currencies names its budget's`)
-	if !t.pays() {
+func (c *Config) validateSale(m *rules.Mistakes, key string, t *tool) {
+	t.ValidateSale(m, key, c.Currencies)
+	if !t.Pays() {
 		return
 	}
-	for _, name := range sorted(c.Tools) {
+	for _, name := range rules.Sorted(c.Tools) {
 		booking := c.Tools[name]
-		isPaidFor := slices.ContainsFunc(t.Needs, func(need slot) bool { return sameName(need.Kind, booking.Kind) })
-		m.add(isPaidFor && booking.Purpose == "" && booking.Amends == nil && c.lacksCurrency(booking), "tools."+name+".currency",
+		isPaidFor := slices.ContainsFunc(t.Needs, func(need rules.Slot) bool { return rules.SameName(need.Kind, booking.Kind) })
+		m.Add(isPaidFor && booking.Purpose == "" && booking.Amends == nil && booking.LacksCurrency(c.Currencies), "tools."+name+".currency",
 			"is needed, since %s pays for it", key)
 	}
 }
 
-func (c *Config) lacksCurrency(t *tool) bool {
-	return t.Amount != nil && t.Currency == nil && c.Currencies[t.Budget] == ""
-}
-
 // validateAmendedMoney lets amends change only a stated booking, or an effect with no money.
-func (c *Config) validateAmendedMoney(m *mistakes, key string, t *tool) {
+func (c *Config) validateAmendedMoney(m *rules.Mistakes, key string, t *tool) {
 	if c.isPayment(t.Kind) {
-		m.add(true, key+".amends", `cannot change a payment; give "purpose": "refund" or "add", with of, key and the call's own amount`)
+		m.Add(true, key+".amends", `cannot change a payment; give "purpose": "refund" or "add", with of, key and the call's own amount`)
 		return
 	}
-	for _, name := range sorted(c.Tools) {
+	for _, name := range rules.Sorted(c.Tools) {
 		first := c.Tools[name]
-		isChanged := first.Amends == nil && first.Provider == t.Provider && sameName(first.Kind, t.Kind)
+		isChanged := first.Amends == nil && first.Provider == t.Provider && rules.SameName(first.Kind, t.Kind)
 		hasMoney := first.Amount != nil || t.statedAmount() != nil || t.Charged != nil
-		m.add(isChanged && hasMoney && first.Purpose == "", "tools."+name+".purpose", `must be "book", since %s amends it and it has a price`, key)
+		m.Add(isChanged && hasMoney && first.Purpose == "", "tools."+name+".purpose", `must be "book", since %s amends it and it has a price`, key)
 	}
 }

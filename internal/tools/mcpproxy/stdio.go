@@ -14,6 +14,8 @@ import (
 	"time"
 	"unicode"
 
+	"intentledger/internal/tools/jsondoc"
+
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 )
@@ -49,7 +51,7 @@ func NewStdio() *Stdio {
 func (s *Stdio) readLines() {
 	defer close(s.lines)
 	defer close(s.firstLine)
-	in := bufio.NewReaderSize(os.Stdin, maxPayload)
+	in := bufio.NewReaderSize(os.Stdin, jsondoc.MaxPayload)
 	for first := true; s.err == nil; {
 		var line []byte
 		line, s.err = in.ReadBytes('\n') // With no limit, so that the call itself is refused, and not its session.
@@ -174,15 +176,15 @@ func (c *stdioConn) decode(line []byte) (jsonrpc.Message, error) {
 // arrivalKey is the header by which a tool call's handler finds its arrival.
 const arrivalKey = "Arrival"
 
-func keyOf(id jsonrpc.ID) string { return string(encode(id.Raw())) }
+func keyOf(id jsonrpc.ID) string { return string(jsondoc.Encode(id.Raw())) }
 
 // announce takes the arguments out of a tool call. The SDK's server has no use for them, but would
 // scan them six times on its way to the other parameters.
 func (s *Stdio) announce(req *jsonrpc.Request, allRead <-chan struct{}) {
 	var params map[string]json.RawMessage
 	var tool string
-	if parseJSON(req.Params, &params) == nil {
-		_ = parseJSON(params["name"], &tool) // The SDK refuses a call with no name.
+	if jsondoc.Parse(req.Params, &params) == nil {
+		_ = jsondoc.Parse(params["name"], &tool) // The SDK refuses a call with no name.
 	}
 	in := s.arrive(tool, params["arguments"])
 	in.allRead = allRead
@@ -190,7 +192,7 @@ func (s *Stdio) announce(req *jsonrpc.Request, allRead <-chan struct{}) {
 	req.Extra = &mcp.RequestExtra{Header: http.Header{arrivalKey: {keyOf(req.ID)}}}
 	if params["arguments"] != nil {
 		delete(params, "arguments")
-		req.Params = encode(params)
+		req.Params = jsondoc.Encode(params)
 	}
 }
 
@@ -224,7 +226,7 @@ func (c *stdioConn) refuse(line []byte, why error) error {
 	if !json.Valid(line) {
 		code = jsonrpc.CodeParseError
 	}
-	data := encode(object{"jsonrpc": "2.0", "id": nil, "error": object{"code": code, "message": clip(why.Error())}})
+	data := jsondoc.Encode(object{"jsonrpc": "2.0", "id": nil, "error": object{"code": code, "message": jsondoc.Clip(why.Error())}})
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	_, err := os.Stdout.Write(append(data, '\n'))

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"intentledger/internal/tools/jsondoc"
+
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 )
 
@@ -29,7 +31,7 @@ func (t *tool) inputSchema(theirs object) object {
 
 func withAdded(schema object, arguments ...string) object {
 	for _, name := range arguments {
-		schema = with(schema, "properties."+name, object{
+		schema = jsondoc.With(schema, "properties."+name, object{
 			"type":        "string",
 			"description": "Leave this out, unless this tool has refused a call and told you what to put here.",
 		})
@@ -92,5 +94,5 @@ func (p *Proxy) callReadOnly(ctx context.Context, params *mcp.CallToolParamsRaw)
 }
 
 func notAvailable(name string) *mcp.CallToolResult {
-	return notDone("%q is not available: the proxy's configuration has it under neither tools nor read_only. Use a listed tool, or tell the user.", clip(name))
+	return notDone("%q is not available: the proxy's configuration has it under neither tools nor read_only. Use a listed tool, or tell the user.", jsondoc.Clip(name))
 }

@@ -1,4 +1,6 @@
-package mcpproxy
+// Package rules is what the files of the MCP proxy and of the gateway have in common: templates, the rule that
+// maps a call to an effect, the reading of answers, and checks. It knows neither MCP nor HTTP.
+package rules
 
 import (
 	"bytes"
@@ -6,32 +8,56 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
-	"intentledger/internal/common/jsonfile"
+	"intentledger/internal/tools/jsondoc"
 )
 
-// Load reads and checks a configuration file. Its errors name the key at fault.
-func Load(path string) (*Config, error) { return jsonfile.Load(path, parse) }
+// Mistakes collects what is wrong with a file, so that one run reports it all.
+type Mistakes []error
 
-func parse(data []byte) (*Config, error) {
-	whole, err := jsonfile.Value(data)
-	if err != nil {
-		return nil, err
+// Add records a mistake at a key of the file, if wrong is true.
+func (m *Mistakes) Add(wrong bool, key, format string, args ...any) {
+	if wrong {
+		*m = append(*m, fmt.Errorf("%s: %s", key, fmt.Sprintf(format, args...)))
 	}
-	// Agents' hosts commonly give a tool call a minute, so a refusal must come well within it.
-	c := &Config{Wait: duration{20 * time.Second}, Timeout: duration{2 * time.Minute}, Lease: duration{5 * time.Second}}
-	if err := decode(whole, reflect.ValueOf(c).Elem(), ""); err != nil {
-		return nil, err
-	}
-	return c, c.validate()
 }
 
-// decode is json.Unmarshal, except that its errors have the key's whole path, and that it
-// refuses keys that are unknown, repeated or null: any of those could drop a protection.
+// Only reports a template that draws on anything but the given sources.
+func (m *Mistakes) Only(key string, t Template, sources ...string) {
+	for _, ref := range t.Refs() {
+		m.Add(!slices.Contains(sources, ref.Source), key, "{%s} is not available here", ref)
+	}
+}
+
+// Sorted returns a map's keys, so that mistakes come in one order.
+func Sorted[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }
+
+// Duration is a time above 0, written as "30s".
+type Duration struct{ time.Duration }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (d *Duration) UnmarshalJSON(data []byte) (err error) {
+	var text string
+	if json.Unmarshal(data, &text) == nil {
+		if d.Duration, err = time.ParseDuration(text); err == nil && d.Duration > 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf(`%s is not a time such as "30s" or "24h"`, data)
+}
+
+// Decode is json.Unmarshal, except that its errors have the key's whole path, and that it refuses keys that are
+// unknown, repeated or null: any of those could drop a protection. data is one valid value, and key its own path.
+func Decode(data json.RawMessage, into any, key string) error {
+	return decode(data, reflect.ValueOf(into).Elem(), key)
+}
+
 func decode(data json.RawMessage, into reflect.Value, key string) error {
 	wrong := func(format string, args ...any) error {
 		return errors.New(strings.TrimPrefix(key+": ", ": ") + fmt.Sprintf(format, args...))
@@ -69,7 +95,7 @@ func decode(data json.RawMessage, into reflect.Value, key string) error {
 	err := json.Unmarshal(data, into.Addr().Interface())
 	if bad, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		wanted := map[reflect.Kind]string{reflect.Bool: "true or false", reflect.String: "text, in quotes", reflect.Struct: "text, in quotes", reflect.Pointer: "text, in quotes"}
-		return wrong("must be %s, not %s", cmp.Or(wanted[bad.Type.Kind()], "a whole number in range, with no point or quotes"), clip(string(data)))
+		return wrong("must be %s, not %s", cmp.Or(wanted[bad.Type.Kind()], "a whole number in range, with no point or quotes"), jsondoc.Clip(string(data)))
 	} else if err != nil {
 		return wrong("%v", err)
 	}
@@ -81,9 +107,9 @@ func decodeObject(data json.RawMessage, into reflect.Value, key string) error {
 	if into.Kind() == reflect.Map {
 		into.Set(reflect.MakeMap(into.Type()))
 	} else {
-		for field, value := range into.Fields() {
-			if field.IsExported() {
-				fields[field.Tag.Get("json")] = value
+		for _, field := range reflect.VisibleFields(into.Type()) {
+			if name := field.Tag.Get("json"); name != "" {
+				fields[name] = into.FieldByIndex(field.Index)
 			}
 		}
 	}
@@ -101,7 +127,7 @@ func decodeObject(data json.RawMessage, into reflect.Value, key string) error {
 		case into.Kind() == reflect.Map:
 			value = reflect.New(into.Type().Elem()).Elem()
 		case !known:
-			return fmt.Errorf("%s: unknown key; the keys here are %s", path, strings.Join(sorted(fields), ", "))
+			return fmt.Errorf("%s: unknown key; the keys here are %s", path, strings.Join(Sorted(fields), ", "))
 		}
 		seen[name] = true
 		if err := decode(member, value, path); err != nil {

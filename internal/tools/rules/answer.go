@@ -1,0 +1,71 @@
+package rules
+
+import (
+	"errors"
+	"log/slog"
+
+	"intentledger/client"
+	"intentledger/internal/tools/jsondoc"
+)
+
+// An Answer is what came of one send.
+type Answer interface {
+	// NeverRan says why, if it is certain that the request did nothing.
+	NeverRan() error
+	// Failed reports an answer that is no success, whatever it matches.
+	Failed() bool
+	// Meets never takes a timeout or a broken connection for an answer.
+	Meets(Matcher) bool
+	// MeetsNegative is Meets for an outcome that says that a call did nothing.
+	MeetsNegative(Matcher) bool
+	Text() string
+	Document() jsondoc.Readings
+	// Receipt is the answer as the ledger stores it.
+	Receipt() []byte
+	// Record is the receipt for what a search has found at a path of its answer.
+	Record(path string) ([]byte, error)
+	// Unread is the error of an answer that matches no outcome, or several. It goes to the log, so it has no content.
+	Unread() error
+}
+
+// ErrTooManyRequests is why a request that was answered with HTTP 429 never ran.
+var ErrTooManyRequests = errors.New("the server is taking too many requests (HTTP 429)")
+
+var errUnclear = errors.New("the answer shows neither success nor a decline")
+
+// Conclude ends an effect's Call. It gives the grant what the answer says, and returns the receipt, a decline, or an error that
+// leaves the call in doubt. Many servers report a failure as {"status": "sold_out"}, so only the rule says what an answer means.
+func (r *Rule) Conclude(a Answer, g *client.Grant, log *slog.Logger) ([]byte, error) {
+	switch {
+	case a.NeverRan() != nil:
+		return nil, client.Declined(a.NeverRan())
+	case r.WasDeclined(a):
+		return nil, client.Declined(nil)
+	case !r.Succeeded(a):
+		return nil, errUnclear
+	}
+	if amount := r.chargedOrNil(a, log); amount != nil {
+		_ = g.Charged(*amount) // If that write fails, the commit carries the amount.
+	}
+	if r.Pending.Match(a) {
+		g.Pending()
+	}
+	return a.Receipt(), nil
+}
+
+// chargedOrNil leaves the amount that was claimed on record, if the answer's cannot be read.
+func (r *Rule) chargedOrNil(a Answer, log *slog.Logger) *int64 {
+	amount, err := r.chargedIn(a)
+	if err != nil {
+		log.Warn("the amount charged could not be read, so the budget counts the call's own", "provider", r.Provider, "error", err)
+	}
+	return amount
+}
+
+// Succeeded reports an answer that is done or pending, and nothing else.
+func (r *Rule) Succeeded(a Answer) bool { return !a.Failed() && !r.Declined.Match(a) && r.accepted(a) }
+
+// WasDeclined is false for an answer that is also done: the rule contradicts itself there.
+func (r *Rule) WasDeclined(a Answer) bool { return r.Declined.MatchNegative(a) && !r.accepted(a) }
+
+func (r *Rule) accepted(a Answer) bool { return r.Done.Match(a) || r.Pending.Match(a) }

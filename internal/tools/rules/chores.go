@@ -1,0 +1,186 @@
+package rules
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
+	"intentledger/client/checks"
+)
+
+// A Sender makes the requests of a provider's checks, in one protocol.
+type Sender interface {
+	// SearchFor returns what a search for the claim would send. Equal texts are equal searches.
+	SearchFor(*client.Claim) (string, error)
+	Search(context.Context, *client.Claim) (Answer, error)
+	// Repeat sends the claim's own call again, with its token.
+	Repeat(context.Context, *client.Claim) (Answer, error)
+	// RuleOf is nil unless one of the file's rules made the claim.
+	RuleOf(*client.Claim) *Rule
+	// Stored is the inverse of Answer.Receipt. It also reads a receipt from a person or an SDK.
+	Stored(receipt []byte) Answer
+}
+
+// Checker finds out what became of a call.
+type Checker struct {
+	*Check
+	Sender
+	Searches  bool
+	Throttled Matchers
+	Ledger    *client.Client
+	Log       *slog.Logger
+}
+
+// Find is a client.Provider's Check.
+func (c Checker) Find(ctx context.Context, claim *client.Claim) (client.Finding, error) {
+	finding, err := c.ofKind()(ctx, claim)
+	if r := c.RuleOf(claim); r != nil && finding.Receipt != nil {
+		finding.Amount = r.chargedOrNil(c.Stored(finding.Receipt), c.Log)
+	}
+	return finding, err
+}
+
+func (c Checker) ofKind() checks.Func {
+	switch {
+	case c.Repeats():
+		keyed := checks.Idempotent{KeyLifetime: c.KeyLifetime.Duration, Repeat: c.repeat}
+		if c.Searches {
+			keyed.Search = c.search(c.Absent)
+		}
+		return keyed.Check
+	case c.Barred != nil:
+		return checks.Fencing(c.search(c.Barred))
+	default:
+		return checks.Lookup(c.search(c.Absent))
+	}
+}
+
+func (c Checker) search(miss Matchers) checks.Search {
+	return func(ctx context.Context, claim *client.Claim) ([]byte, bool, error) {
+		a, err := c.Search(ctx, claim)
+		if err != nil {
+			return nil, false, err
+		}
+		found, err := yesOrNo(a, slices.Concat(c.Exists, c.Pending, c.Confirmed, c.Ended), miss, c.Throttled)
+		if found && c.Unique {
+			found, err = c.isItsOwn(ctx, claim)
+		}
+		if !found {
+			return nil, false, err
+		}
+		return c.readRecord(claim, a)
+	}
+}
+
+var errSharedValue = errors.New("another call of the task has the same value in the field that is said to be unique, so a person must say whose record it is")
+
+// isItsOwn reports whether what a search by a unique field has found is the claim's. The retry of a call that was
+// void has the same value, and its effect must not be taken for a stray and cancelled.
+func (c Checker) isItsOwn(ctx context.Context, claim *client.Claim) (bool, error) {
+	wanted, err := c.SearchFor(claim)
+	if err != nil {
+		return false, err
+	}
+	all, err := Claims(ctx, c.Ledger, claim.Task)
+	if err != nil {
+		return false, err
+	}
+	isVoid := claim.State == v1.ClaimState_CLAIM_STATE_VOID
+	for _, other := range all {
+		hasGone := other.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && other.Fence < claim.Fence
+		if other.Token == claim.Token || other.Provider != claim.Provider || other.State == v1.ClaimState_CLAIM_STATE_VOID || hasGone {
+			continue
+		}
+		if theirs, err := c.SearchFor(other); err == nil && theirs == wanted && isVoid {
+			return false, nil
+		} else if err == nil && theirs == wanted {
+			return false, errSharedValue
+		}
+	}
+	return true, nil
+}
+
+// readRecord takes an answer that has found the effect.
+func (c Checker) readRecord(claim *client.Claim, a Answer) ([]byte, bool, error) {
+	// Either says more than exists, which may match the same record.
+	pending, ended := c.Pending.Match(a), c.Ended.Match(a)
+	switch {
+	case ended && (pending || !c.Ended.MatchNegative(a)):
+		return nil, false, a.Unread()
+	case ended:
+		return nil, false, checks.ErrEnded
+	}
+	receipt, err := a.Record(c.Result)
+	if err != nil {
+		return nil, false, err
+	}
+	// The record stands in for the call's result, so what the rule's own matchers say of it counts too.
+	r, record := c.RuleOf(claim), c.Stored(receipt)
+	switch {
+	case r != nil && r.WasDeclined(record):
+		return nil, false, a.Unread()
+	case pending, r != nil && r.Pending.Match(record):
+		return receipt, true, checks.ErrPending
+	case c.Confirmed.Match(a):
+		return receipt, true, checks.ErrConfirmed
+	case c.Confirmed != nil: // A status that the file does not know.
+		return receipt, true, checks.ErrPending
+	}
+	return receipt, true, nil
+}
+
+func (c Checker) repeat(ctx context.Context, claim *client.Claim) ([]byte, error) {
+	r := c.RuleOf(claim)
+	if r == nil {
+		return nil, errors.New("the claim is not for one of this provider's configured calls")
+	}
+	a, err := c.Repeat(ctx, claim)
+	if err != nil {
+		return nil, err
+	}
+	// A decline alone is not enough: unless it is stored, the first call could still succeed.
+	switch barred := c.Barred.MatchNegative(a); {
+	case isThrottled(a, c.Throttled):
+		return nil, checks.ErrThrottled
+	case barred && !r.accepted(a):
+		return nil, checks.ErrBarred
+	case !barred && r.Succeeded(a) && r.Pending.Match(a):
+		return a.Receipt(), checks.ErrPending
+	case !barred && r.Succeeded(a):
+		return a.Receipt(), checks.ErrConfirmed
+	}
+	return nil, a.Unread()
+}
+
+// Read returns what checks.Cancel wants to hear of a cancellation's answer.
+func (u *Cancel) Read(a Answer, throttled Matchers) error {
+	cancelled, err := yesOrNo(a, u.Cancelled, u.Kept, throttled)
+	if err == nil && !cancelled {
+		return checks.ErrKept
+	}
+	return err
+}
+
+// CouldBeReplayed reports whether a cancellation with these placeholders must not be sent. Without {cancel_key}, the
+// token may be its idempotency key. A second try would then be given the answer of the one that failed.
+func CouldBeReplayed(refs Template, claim *client.Claim) bool {
+	return refs.Uses(FromToken) && !refs.Uses(FromCancelKey) && claim.Part.GetFailedCancels() > 0
+}
+
+func isThrottled(a Answer, throttled Matchers) bool {
+	return errors.Is(a.NeverRan(), ErrTooManyRequests) || throttled.Match(a)
+}
+
+// yesOrNo reads the answer of a chore. One that is both, or neither, is an error.
+func yesOrNo(a Answer, yes, no, throttled Matchers) (bool, error) {
+	switch {
+	case isThrottled(a, throttled):
+		return false, checks.ErrThrottled
+	case yes.Match(a) == no.MatchNegative(a):
+		return false, a.Unread()
+	}
+	return yes.Match(a), nil
+}
