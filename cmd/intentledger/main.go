@@ -46,6 +46,7 @@ var commands = []command{
 	{"import", "record effects that were made outside the ledger", runImport},
 	{"reconcile", "compare a provider's statement with the ledger, and put that right", runReconcile},
 	{"mcp", "protect an agent's calls to an MCP server", runMCP},
+	{"gateway", "protect an agent's requests to REST APIs and MCP servers", runGateway},
 }
 
 func main() {

@@ -33,10 +33,7 @@ func runMCP(ctx context.Context, args []string) error {
 	check := f.Bool("check", false, "check FILE against the upstream's tools, and exit; needs no cluster")
 	choresOnly := f.Bool("chores-only", false, "serve no agent, only the providers' checks and cancellations")
 	observeOnly := f.Bool("observe-only", false, "protect nothing: send and record each new booking as it is, and refuse cancellations and amendments")
-	var addrs list
-	f.Var(&addrs, "addr", "some nodes' `HOST:PORT,...`; https:// before one means TLS (default $INTENTLEDGER_ADDR, or 127.0.0.1:7400)")
-	ca := f.String("ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")
-	keyFile := f.String("key-file", "", "`FILE` that holds the API key (default: the key is $INTENTLEDGER_KEY)")
+	cluster := addLedgerFlags(f)
 	timeout := f.Duration("timeout", time.Minute, "give the upstream this `TIME` to start")
 	if err := f.parse(args, "config"); err != nil {
 		return err
@@ -69,21 +66,44 @@ func runMCP(ctx context.Context, args []string) error {
 		fmt.Printf("The file fits the upstream. Protected tools: %d. Read-only tools: %d.\n", len(config.Tools), len(config.ReadOnly))
 		return nil
 	}
-	var key string
-	if *keyFile != "" {
-		if key, err = readKeyFile(*keyFile); err != nil {
-			return err
-		}
-	}
-	if len(addrs) == 0 {
-		addrs = defaultAddrs()
-	}
-	ledger, err := client.New(client.Options{Addrs: addrs, Key: key, CAFile: *ca, Log: log, ObserveOnly: *observeOnly})
+	ledger, name, err := cluster.connect(log, *observeOnly)
 	if err != nil {
-		return usageError{err}
+		return err
 	}
 	defer ledger.Close()
 	// The live heap is a few megabytes, so by default every large call would start a collection.
 	debug.SetGCPercent(600)
-	return proxy.Run(ctx, ledger, fmt.Sprint(slices.Sorted(slices.Values(addrs)), cmp.Or(key, os.Getenv("INTENTLEDGER_KEY"))))
+	return proxy.Run(ctx, ledger, name)
+}
+
+// ledgerFlags are those of a command that works through the Go SDK.
+type ledgerFlags struct {
+	addrs       list
+	ca, keyFile string
+}
+
+func addLedgerFlags(f flags) *ledgerFlags {
+	l := new(ledgerFlags)
+	f.Var(&l.addrs, "addr", "some nodes' `HOST:PORT,...`; https:// before one means TLS (default $INTENTLEDGER_ADDR, or 127.0.0.1:7400)")
+	f.StringVar(&l.ca, "ca", "", "`FILE` of the cluster's certificate authority; means TLS (default $INTENTLEDGER_CA)")
+	f.StringVar(&l.keyFile, "key-file", "", "`FILE` that holds the API key (default: the key is $INTENTLEDGER_KEY)")
+	return l
+}
+
+// connect also returns a name that tells this ledger's tasks from those of others.
+func (l *ledgerFlags) connect(log *slog.Logger, observeOnly bool) (_ *client.Client, name string, err error) {
+	var key string
+	if l.keyFile != "" {
+		if key, err = readKeyFile(l.keyFile); err != nil {
+			return nil, "", err
+		}
+	}
+	if len(l.addrs) == 0 {
+		l.addrs = defaultAddrs()
+	}
+	ledger, err := client.New(client.Options{Addrs: l.addrs, Key: key, CAFile: l.ca, Log: log, ObserveOnly: observeOnly})
+	if err != nil {
+		return nil, "", usageError{err}
+	}
+	return ledger, fmt.Sprint(slices.Sorted(slices.Values(l.addrs)), cmp.Or(key, os.Getenv("INTENTLEDGER_KEY"))), nil
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/segmentio/encoding/json"
 )
@@ -123,6 +125,36 @@ func ParseObject(data []byte) (args Object, err error) {
 	if len(data) > MaxPayload || Parse(data, &args) != nil || args == nil {
 		return nil, errors.New("the arguments must be a JSON object of less than 1 MiB")
 	}
+	if name, repeated := repeatedName(data); repeated {
+		return nil, fmt.Errorf("the argument %q is given twice", Clip(name))
+	}
+	return args, nil
+}
+
+// ParseStrictly is ParseObject for any value. The document shares data's memory. Its errors quote no value, which may be a secret.
+func ParseStrictly(data []byte) (doc any, _ error) {
+	rest, err := json.Parse(data, &doc, json.UseNumber|json.ZeroCopy)
+	if err != nil || len(rest) > 0 || !utf8.Valid(data) {
+		return nil, errors.New("it is not valid JSON in UTF-8")
+	}
+	if name, repeated := repeatedName(data); repeated {
+		return nil, fmt.Errorf("the field %q is given twice", Clip(name))
+	}
+	return doc, nil
+}
+
+// Equal compares documents by value, so that 300 is 300.0.
+func Equal(a, b any) bool {
+	plain := func(v any) any {
+		if n, ok := v.(json.Number); ok {
+			return json.Number(Scalar(n))
+		}
+		return v
+	}
+	return reflect.DeepEqual(MapLeaves(a, plain), MapLeaves(b, plain))
+}
+
+func repeatedName(data []byte) (string, bool) {
 	var names []map[string]bool // For each object or list that is open.
 	for tokens := json.NewTokenizer(data); tokens.Next(); {
 		switch {
@@ -133,12 +165,12 @@ func ParseObject(data []byte) (args Object, err error) {
 		case tokens.Delim == 0 && tokens.IsKey:
 			name, seen := string(tokens.String()), names[len(names)-1]
 			if seen[name] {
-				return nil, fmt.Errorf("the argument %q is given twice", Clip(name))
+				return name, true
 			}
 			seen[name] = true
 		}
 	}
-	return args, nil
+	return "", false
 }
 
 // Lookalike returns a name in doc that differs only in case from one on the path, or else "".

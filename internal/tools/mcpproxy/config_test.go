@@ -116,7 +116,7 @@ func TestAnEmptyPassListPassesNothing(t *testing.T) {
 	if err != nil || c.Pass == nil {
 		t.Fatalf("it reads as the default, or fails: %v", err)
 	}
-	p := &Proxy{config: c}
+	p := &Proxy{config: c, link: new(link)}
 	if p.chooseFeatures(t.Context()); len(p.features) > 0 {
 		t.Errorf("it passes %v", p.features)
 	}
@@ -132,7 +132,7 @@ func TestATokenNeverTakesThePlaceOfAnArgument(t *testing.T) {
 }
 
 func TestACallThatRunsOutOfTimeWarnsAgainstAnAlternative(t *testing.T) {
-	c := &call{Proxy: &Proxy{log: slog.New(slog.DiscardHandler)}, params: &mcp.CallToolParamsRaw{}}
+	c := &call{Proxy: &Proxy{link: &link{log: slog.New(slog.DiscardHandler)}}, params: &mcp.CallToolParamsRaw{}}
 	if told := string(jsondoc.Encode(c.refusal(t.Context(), errNoAnswer))); !strings.Contains(told, "do not try an alternative") {
 		t.Errorf("the model is told %s", told)
 	}

@@ -69,12 +69,17 @@ func (p *Proxy) shownCall(claim *client.Claim) (req request, shown bool) {
 	return req, true
 }
 
+// lastDay is 9999-12-31. A span beyond it is one of seconds.
+const lastDay = 2_932_896
+
 func describeIntent(intent *client.Intent) string {
 	text := intent.GetKind()
 	if subject := intent.GetSubject(); subject != "" {
 		text += fmt.Sprintf(" for %q", subject)
 	}
-	if span := intent.GetSpan(); span != nil {
+	if span := intent.GetSpan(); span.GetFrom() > lastDay {
+		text += fmt.Sprintf(" from %s until %s", time.Unix(span.From, 0).UTC().Format(time.RFC3339), time.Unix(span.To, 0).UTC().Format(time.RFC3339))
+	} else if span != nil {
 		text += fmt.Sprintf(" from %s until %s", client.Date(span.From).Format(time.DateOnly), client.Date(span.To).Format(time.DateOnly))
 	}
 	return text

@@ -85,7 +85,9 @@ func (f *fitting) tool(name string) {
 	templates := t.templates()
 	for _, field := range rules.Sorted(templates) {
 		for _, ref := range templates[field].Refs() {
-			f.takes(key+"."+field, name, ref.Path)
+			if ref.Source == rules.FromArgs {
+				f.takes(key+"."+field, name, ref.Path)
+			}
 		}
 	}
 	for _, ref := range t.Charged.Refs() {

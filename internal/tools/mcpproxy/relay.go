@@ -38,7 +38,7 @@ func (p *Proxy) relay(next mcp.MethodHandler) mcp.MethodHandler {
 	return func(ctx context.Context, method string, req mcp.Request) (mcp.Result, error) {
 		switch params := req.GetParams().(type) {
 		case *mcp.CallToolParamsRaw:
-			result, err := p.callTool(ctx, params, p.agent.arrivalOf(req.GetExtra()))
+			result, err := p.callTool(ctx, params, p.arrivalOf(req, params))
 			return result, unwrapped(err)
 		case *mcp.ListToolsParams:
 			return pass(ctx, params, p.listTools)
@@ -57,6 +57,16 @@ func (p *Proxy) relay(next mcp.MethodHandler) mcp.MethodHandler {
 		}
 		return next(ctx, method, req)
 	}
+}
+
+func (p *Proxy) arrivalOf(req mcp.Request, params *mcp.CallToolParamsRaw) *arrival {
+	if p.agent != nil {
+		return p.agent.arrivalOf(req.GetExtra())
+	}
+	in, alone := p.arrive(params.Name, params.Arguments), make(chan struct{})
+	close(alone)
+	in.allRead = alone
+	return in
 }
 
 // pass forwards a request. The result is a copy, since the SDK's client may have cached it

@@ -27,6 +27,9 @@ type spooledNote struct {
 }
 
 func (p *Proxy) spoolOf(task string) (string, error) {
+	if p.config.overHTTP {
+		return "", errors.New("a gateway keeps no notes of its own")
+	}
 	cache, err := os.UserCacheDir()
 	return filepath.Join(cache, "intentledger", "failed-calls", fmt.Sprintf("%x", sha256.Sum256(jsondoc.Encode([]string{p.ledgerName, task})))), err
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"intentledger/client"
 	"intentledger/internal/server/ledger"
@@ -178,4 +179,11 @@ func ValidateUnits(m *Mistakes, all map[string]*Rule) {
 			}
 		}
 	}
+}
+
+// ValidateTimes checks a file's lease, wait and timeout.
+func ValidateTimes(m *Mistakes, lease, wait, timeout Duration) {
+	m.Add(lease.Duration < 600*time.Millisecond || lease.Duration > time.Hour, "lease", "must be from 600ms to 1h")
+	m.Add(wait.Duration > time.Hour, "wait", "must be at most 1h")
+	m.Add(timeout.Duration > 24*time.Hour, "timeout", "must be at most 24h")
 }

@@ -140,11 +140,16 @@ func (m Missing) Error() string {
 }
 
 // Fill never leaves a placeholder blank: an intent without its part would be another intent.
-func (t Template) Fill(s Scope) (text string, err error) {
+func (t Template) Fill(s Scope) (string, error) {
+	return t.FillEscaped(s, func(value string) string { return value })
+}
+
+// FillEscaped is Fill for a URL, in which a value must not pass for more than a value.
+func (t Template) FillEscaped(s Scope, escape func(string) string) (text string, err error) {
 	for _, p := range t {
 		value := p.Text
 		if p.Source != "" {
-			if value = jsondoc.Scalar(s.Value(p)); value == "" {
+			if value = escape(jsondoc.Scalar(s.Value(p))); value == "" {
 				return "", Missing{p}
 			}
 		}

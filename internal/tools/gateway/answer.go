@@ -1,0 +1,193 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/segmentio/encoding/json"
+
+	"intentledger/client/sendonce"
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
+)
+
+// maxAnswer bounds the body of a protected call's answer, which is held until the ledger has its outcome.
+const maxAnswer = 16 << 20
+
+// answer is what came of one request to an API: a response, or else an error. It is a rules.Answer.
+type answer struct {
+	status    int // 0 for a record that a search or a person gave.
+	header    http.Header
+	body      []byte
+	shortened bool // The body was too large to store, and has only its small fields.
+	err       error
+
+	parsed jsondoc.Readings
+}
+
+// send makes a request once, and follows no redirect. header has the agent's own, if it is the agent's call.
+func (g *Gateway) send(ctx context.Context, to *api, q *request, header http.Header, more ...placed) *answer {
+	ctx, stop := context.WithTimeout(ctx, g.config.Timeout.Duration)
+	defer stop()
+	out, err := q.outgoing(ctx, to.base, header, slices.Concat(to.credentials, more))
+	if err != nil {
+		return &answer{err: fmt.Errorf("%w: %w", sendonce.ErrNotSent, err)}
+	}
+	res, err := g.once.RoundTrip(out)
+	if err != nil {
+		return &answer{err: err}
+	}
+	defer res.Body.Close()
+	body, err := readAll(io.LimitReader(res.Body, maxAnswer+1), res.ContentLength)
+	if err == nil && len(body) > maxAnswer {
+		err = errors.New("the answer is over 16 MiB")
+	}
+	return &answer{status: res.StatusCode, header: res.Header, body: body, err: err}
+}
+
+// readAll takes the length that the sender stated, or -1.
+func readAll(r io.Reader, length int64) ([]byte, error) {
+	buffer := bytes.NewBuffer(make([]byte, 0, min(max(length, 0), jsondoc.MaxPayload)+bytes.MinRead))
+	_, err := buffer.ReadFrom(r)
+	return buffer.Bytes(), err
+}
+
+func isSuccess(status int) bool { return status/100 == 2 || status == http.StatusSeeOther }
+
+var errUnauthorized = errors.New("the API does not accept the credentials (HTTP 401)")
+
+// NeverRan can go by a status only because the request was sent once.
+func (a *answer) NeverRan() error {
+	switch {
+	case errors.Is(a.err, sendonce.ErrNotSent):
+		return a.err
+	case a.err != nil:
+		return nil
+	case a.status == http.StatusTooManyRequests:
+		return rules.ErrTooManyRequests
+	case a.status == http.StatusUnauthorized:
+		return errUnauthorized
+	}
+	return nil
+}
+
+func (a *answer) Failed() bool { return a.err != nil || a.status != 0 && !isSuccess(a.status) }
+
+// Meets takes a matcher with no status to be for a 2xx, or with error for a 4xx or 5xx.
+func (a *answer) Meets(m rules.Matcher) bool {
+	fits := a.status == 0 || a.status/100 == 2
+	if m.Status != nil {
+		fits = a.status == *m.Status
+	} else if m.Error {
+		fits = a.status >= 400
+	}
+	return a.err == nil && fits && m.MatchContent(a)
+}
+
+func (a *answer) MeetsNegative(m rules.Matcher) bool { return a.Meets(m) }
+
+func (a *answer) Text() string { return string(a.body) }
+
+func (a *answer) Document() jsondoc.Readings {
+	var doc any
+	if a.parsed == nil && jsondoc.Parse(a.body, &doc) == nil && doc != nil {
+		a.parsed = jsondoc.Readings{doc}
+	}
+	return a.parsed
+}
+
+func (a *answer) Unread() error {
+	if a.err != nil {
+		return a.err
+	}
+	return fmt.Errorf("the answer (HTTP %d) matches none of the configured outcomes, or several", a.status)
+}
+
+// summary is for the agent.
+func (a *answer) summary() string {
+	if a.err != nil {
+		return jsondoc.Clip(a.err.Error())
+	}
+	return jsondoc.Clip(fmt.Sprintf("HTTP %d %s", a.status, bytes.TrimSpace(a.body[:min(len(a.body), 1000)])))
+}
+
+func (a *answer) Record(path string) ([]byte, error) {
+	record := &answer{header: http.Header{"Content-Type": a.header["Content-Type"]}, body: a.body}
+	if path != "" {
+		found := jsondoc.At(a.Document(), path)
+		if found == nil {
+			return nil, fmt.Errorf("the answer of the check has no %q", path)
+		}
+		record = &answer{body: jsondoc.Encode(found)}
+	}
+	return record.Receipt(), nil
+}
+
+// A receipt is the answer's own JSON object, so that a worker in any SDK can read it. The rest is in a first field, _http.
+
+const receiptStart = `{"_http":`
+
+type envelope struct {
+	Status    int               `json:"status,omitempty"`
+	Headers   map[string]string `json:"headers,omitempty"`
+	Body      *[]byte           `json:"body,omitempty"` // Unless it is a JSON object with fields.
+	Shortened bool              `json:"shortened,omitempty"`
+}
+
+// storedHeaders are all that a repeat is given. Others may hold a session or a key.
+var storedHeaders = []string{"Content-Type", "Location", "Etag", "X-Message-Id"}
+
+// Receipt would rather lose the large fields of an answer than its commit.
+func (a *answer) Receipt() []byte {
+	if whole := a.wrapped(); len(whole) <= jsondoc.MaxPayload {
+		return whole
+	}
+	const smallField, allFields = 1 << 10, 64 << 10
+	fields, _ := jsondoc.At(a.Document(), "").(jsondoc.Object)
+	small, size := jsondoc.Object{}, 0
+	for _, name := range rules.Sorted(fields) {
+		if n := len(name) + len(jsondoc.Encode(fields[name])); n <= smallField && size+n <= allFields {
+			small[name], size = fields[name], size+n
+		}
+	}
+	return (&answer{status: a.status, body: jsondoc.Encode(small), shortened: true}).wrapped()
+}
+
+func (a *answer) wrapped() []byte {
+	e := envelope{Status: a.status, Headers: map[string]string{}, Shortened: a.shortened}
+	for _, name := range storedHeaders {
+		if value := a.header.Get(name); value != "" {
+			e.Headers[name] = value
+		}
+	}
+	if fields, isObject := bytes.CutPrefix(a.body, []byte("{")); isObject && bytes.HasPrefix(bytes.TrimSpace(fields), []byte(`"`)) && json.Valid(a.body) {
+		return slices.Concat([]byte(receiptStart), jsondoc.Encode(e), []byte(","), fields)
+	}
+	e.Body = new(append([]byte{}, a.body...))
+	return slices.Concat([]byte(receiptStart), jsondoc.Encode(e), []byte("}"))
+}
+
+// stored is the inverse of Receipt. It also reads a receipt from a person or an SDK.
+func stored(receipt []byte) *answer {
+	var e envelope
+	wrapped, isWrapped := bytes.CutPrefix(receipt, []byte(receiptStart))
+	rest, err := json.Parse(wrapped, &e, 0)
+	if !isWrapped || err != nil {
+		return &answer{body: receipt}
+	}
+	a := &answer{status: e.Status, header: http.Header{}, shortened: e.Shortened}
+	for name, value := range e.Headers {
+		a.header.Set(name, value)
+	}
+	if e.Body != nil {
+		a.body = *e.Body
+	} else {
+		a.body = append([]byte("{"), bytes.TrimPrefix(rest, []byte(","))...)
+	}
+	return a
+}

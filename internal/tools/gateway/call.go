@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
+	"intentledger/internal/server/ledger"
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
+)
+
+// call is one protected request in progress.
+type call struct {
+	*Gateway
+	route   *route
+	header  http.Header // The agent's.
+	request *request
+	step    client.Step
+	effect  client.Effect
+
+	askedForToken bool    // From then on a check may make the call, unless the ledger has voided its claim.
+	token         string  // Set once the call has one.
+	answer        *answer // Set once the API has been called.
+}
+
+// prepare works out the call's step and effect. It returns a *reply for a request that cannot have one.
+func (c *call) prepare(ctx context.Context) error {
+	r, q := c.route, c.request
+	if names := r.unexplainedHeaders(c.header); names != nil {
+		return refuse(http.StatusBadRequest, "unknown_header", "the gateway's checks and cancels would go without these headers: %s. Leave them out, or list each in the "+
+			"gateway's file under apis.%s: in credentials if it is a secret, in store_headers if it changes what the request does, or else in pass_headers.", strings.Join(names, ", "), r.api.name)
+	}
+	for name, values := range c.header {
+		if r.storesHeader(name) && !r.api.isCredential(place{rules.FromHeader, name}) {
+			q.Headers[name] = strings.Join(values, ", ")
+		}
+	}
+	values := q.scope(r.pattern)
+	values[rules.FromHeader] = url.Values(c.header)
+	err := c.refuseLookalikes()
+	if err == nil {
+		c.step, c.effect, err = r.Effect(values)
+	}
+	if err == nil {
+		err = c.takeOutOwnValues()
+	}
+	if err != nil {
+		return refuseInput(err)
+	}
+	c.effect.Request = q.encode()
+	if len(c.effect.Request) > jsondoc.MaxPayload {
+		return tooLarge()
+	}
+	if err := c.checkChores(); err != nil {
+		return refuseInput(err)
+	}
+	if r.keeps() && !r.IsFollowUp() {
+		c.effect.IfDiffers = client.Keep
+	}
+	if r.Of != nil {
+		if err := c.findSale(ctx, values); err != nil {
+			return err
+		}
+	}
+	c.step = c.timed(client.Step{Task: c.step.Task, Name: cmp.Or(c.step.Name, stepName(&c.effect, r.Purpose))})
+	return nil
+}
+
+// stepName names a step for the slot, less its span. So requests for other subjects go side by side, and all that could be
+// retries of each other meet in one step, whichever gateways they come to. See journal/gateway.md.
+func stepName(e *client.Effect, purpose string) string {
+	name := ledger.Normalize(e.Intent.Kind) + ": " + ledger.Normalize(e.Intent.Subject)
+	if slices.Contains([]client.Purpose{client.Capture, client.Release, client.Add, client.Refund}, e.Purpose) {
+		name += strings.TrimRight(": "+purpose+" "+url.PathEscape(e.Key)+" "+e.Of, " ")
+	}
+	const longest, shown = 256, 128
+	if len(name) > longest {
+		return fmt.Sprintf("%s %.16x", strings.ToValidUTF8(name[:shown], ""), sha256.Sum256([]byte(name)))
+	}
+	return name
+}
+
+// refuseLookalikes guards the fields that the gateway reads or sets. Some servers ignore the case
+// of a name, and would act on another value than the ledger has.
+func (c *call) refuseLookalikes() error {
+	refs := c.route.reads
+	if token := c.route.Token; token != nil {
+		refs = append(slices.Clip(refs), token.part())
+	}
+	for _, ref := range refs {
+		if ref.Source != rules.FromBody {
+			continue
+		}
+		if other := jsondoc.Lookalike(c.request.document(), ref.Path); other != "" {
+			return fmt.Errorf("the field %q could be taken for %q", other, ref.Path)
+		}
+	}
+	return nil
+}
+
+// takeOutOwnValues leaves the request as the ledger may store it.
+func (c *call) takeOutOwnValues() error {
+	r, q := c.route, c.request
+	for _, credential := range r.api.credentials {
+		q.remove(credential.place)
+	}
+	if r.Token != nil {
+		if err := q.canHold(*r.Token); err != nil {
+			return err
+		}
+		q.remove(*r.Token)
+	}
+	fields, _ := q.document().(jsondoc.Object)
+	inBody := slices.Concat(rules.Sorted(fields), rules.Sorted(pairs(q.Form)))
+	for source, names := range map[string][]string{rules.FromQuery: rules.Sorted(pairs(q.Query)), rules.FromBody: inBody} {
+		if i := slices.IndexFunc(names, credentialName.MatchString); i >= 0 {
+			return fmt.Errorf("%s.%s looks like a credential, and the ledger would store it; give it under apis.%s.credentials in the gateway's file", source, names[i], r.api.name)
+		}
+	}
+	return nil
+}
+
+// checkChores refuses a call that its check could not ask about.
+func (c *call) checkChores() error {
+	if k := c.route.Check; k != nil && k.refs.Uses(fromRequest...) {
+		_, err := c.route.fill(&k.outline, c.request, &client.Claim{Token: "TOKEN"})
+		return err
+	}
+	return nil
+}
+
+// findSale aims a follow-up at the sale that its request names.
+func (c *call) findSale(ctx context.Context, values rules.Scope) error {
+	all, err := rules.Claims(ctx, c.ledger, c.step.Task)
+	if err != nil {
+		return c.refusal(err)
+	}
+	sales := slices.DeleteFunc(all, func(claim *client.Claim) bool {
+		wasMade := claim.CommitSeq > 0 || claim.State == v1.ClaimState_CLAIM_STATE_COMMITTED
+		return !wasMade || claim.Provider != c.route.Provider || len(claim.Amended) > 0 || !c.route.names(claim, values)
+	})
+	if len(sales) != 1 {
+		return refuse(http.StatusConflict, "no_such_sale", "the request names %d of the sales that task %q has on record, and must name one. If a call's outcome is still unknown, repeat that call first.", len(sales), c.step.Task)
+	}
+	c.effect.Of, c.effect.Intent, c.effect.Budget = sales[0].Token, sales[0].Intent, sales[0].Budget
+	return nil
+}
+
+func (r *route) names(sale *client.Claim, request rules.Scope) bool {
+	values := rules.Scope{rules.FromToken: sale.Token, rules.FromResult: stored(sale.Receipt).Document()}
+	for where, template := range r.sale {
+		if wanted, err := template.Fill(values); err != nil || wanted != jsondoc.Scalar(request.Value(where.part())) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
+)
+
+// The agent's own cancel is never forwarded, or the ledger would go on holding a slot for an effect that is gone. It only
+// picks the effect: the one whose configured cancel is that request. The ledger then has that cancel made as a chore.
+
+// cancelledBy returns the routes whose cancels have a request's form.
+func (a *api) cancelledBy(method string, segments []string) []*route {
+	return slices.DeleteFunc(slices.Clone(a.routes), func(r *route) bool { return r.Cancel == nil || !r.Cancel.pattern.matches(method, segments) })
+}
+
+func (g *Gateway) cancel(ctx context.Context, routes []*route, q *request, header http.Header) *reply {
+	ctx, stop := context.WithTimeoutCause(ctx, g.config.Wait.Duration+slack, errNoAnswer)
+	defer stop()
+	u := routes[0].Cancel
+	values := q.scope(u.pattern)
+	values[rules.FromHeader] = url.Values(header)
+	task, err := u.Task.Fill(values)
+	if err != nil {
+		return refuse(http.StatusBadRequest, "invalid", "a cancel must say which task it is for, and %v. The gateway's file can name another place, as %s.cancel.task.", err, routes[0].key)
+	}
+	all, err := rules.Claims(ctx, g.ledger, task)
+	if err != nil {
+		return g.ledgerRefusal(task, err)
+	}
+	for _, effect := range slices.Backward(all) {
+		if r, call := routes[0].api.routeOf(effect); slices.Contains(routes, r) && effect.Receipt != nil && r.isCancelledBy(q, call, effect) {
+			return g.undo(ctx, r, effect)
+		}
+	}
+	return refuse(http.StatusConflict, "no_such_effect", "task %q has nothing on record whose cancel is exactly this request, which is %q in the gateway's file.", task, u.Request)
+}
+
+// isCancelledBy is false if the agent gives anything that the file's cancel would drop, such as a partial amount.
+func (r *route) isCancelledBy(given, call *request, effect *client.Claim) bool {
+	wanted, err := r.fill(&r.Cancel.outline, call, effect)
+	if err != nil {
+		return false
+	}
+	givenPath, _ := splitPath(given.Path)
+	wantedPath, _ := splitPath(wanted.Path)
+	givenValues, wantedValues := given.values(), wanted.values()
+	for where, value := range wantedValues {
+		if givenValue, has := givenValues[where]; value != client.CancelKey(effect) && (!has || givenValue != value) {
+			return false
+		}
+	}
+	for where := range givenValues {
+		if _, isWanted := wantedValues[where]; !isWanted && !slices.Contains(r.Cancel.Task, where.part()) && !r.api.setsCredential(where) {
+			return false
+		}
+	}
+	return given.Bytes == nil && slices.Equal(givenPath, wantedPath)
+}
+
+// values returns what the query and the body's outer fields say, each in one spelling.
+func (q *request) values() map[place]string {
+	all := map[place]string{}
+	for source, text := range map[string]string{rules.FromQuery: q.Query, rules.FromBody: q.Form} {
+		for name, values := range pairs(text) {
+			if all[place{source, name}] = values[0]; len(values) > 1 {
+				all[place{source, name}] = string(jsondoc.Encode(values))
+			}
+		}
+	}
+	fields, isObject := q.document().(jsondoc.Object)
+	if !isObject && q.JSON != nil {
+		all[place{source: rules.FromBody}] = string(q.JSON)
+	}
+	for name, value := range fields {
+		if all[place{rules.FromBody, name}] = jsondoc.Scalar(value); jsondoc.Scalar(value) == "" {
+			all[place{rules.FromBody, name}] = string(jsondoc.Encode(value))
+		}
+	}
+	return all
+}
+
+func (g *Gateway) undo(ctx context.Context, r *route, effect *client.Claim) *reply {
+	done := &reply{outcome: outcomeRepeated, status: firstStatus(r.Cancel.Cancelled), token: effect.Token, answer: &answer{body: []byte("{}")}}
+	if effect.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && effect.Ended {
+		return done
+	}
+	step := g.timed(client.Step{Task: effect.Task, Name: "cancel: " + client.CancelKey(effect)})
+	step.LeaveUnfounded = true // What needed the effect is listed until another request puts it right.
+	_, err := g.ledger.Run(ctx, step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
+		done.outcome = outcomeDone
+		_, err := a.Cancel(ctx, effect.Token)
+		return nil, err
+	})
+	switch {
+	case err == nil:
+		return done
+	case done.outcome == outcomeDone && (errors.Is(err, client.ErrUnresolved) || rules.IsOutage(err) || ctx.Err() != nil):
+		return &reply{
+			outcome: outcomeUnknown, status: http.StatusGatewayTimeout, token: effect.Token, retryAfter: slack,
+			problem: problem{Error: "unknown", Message: "Outcome unknown: the cancel may be under way. " + repeatLater},
+		}
+	}
+	return g.ledgerRefusal(effect.Task, err)
+}

@@ -1,0 +1,219 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"intentledger/client"
+	"intentledger/client/checks"
+	"intentledger/internal/tools/rules"
+)
+
+// nameProviders makes an API one provider of the ledger's. But what becomes of a call in doubt is a provider's
+// setting, so if the routes differ in that, those without a check get a provider of their own.
+func (a *api) nameProviders() {
+	plain := assumed
+	for _, r := range a.routes {
+		plain = min(plain, r.doubtClass())
+	}
+	for _, r := range a.routes {
+		if r.Provider == "" && r.doubtClass() == plain {
+			r.Provider = a.name
+		} else if r.Provider == "" {
+			r.Provider = a.name + map[doubtClass]string{unchecked: "-unchecked", assumed: "-assumed"}[r.doubtClass()]
+		}
+	}
+}
+
+// A doubtClass is how a call in doubt is settled.
+type doubtClass int
+
+const (
+	checked doubtClass = iota
+	unchecked
+	assumed
+)
+
+func (r *route) doubtClass() doubtClass {
+	if r.Check != nil {
+		return checked
+	}
+	return unchecked
+}
+
+func (r *route) isLookup() bool { return r.Check != nil && !r.Check.NeedsToken() }
+
+func (a *api) validateProviders(m *rules.Mistakes, key string) {
+	hasLookup, hasBound := slices.ContainsFunc(a.routes, (*route).isLookup), a.LateCallBound.Duration > 0
+	m.Add(hasLookup && !hasBound, key+".late_call_bound",
+		`is needed with a check that searches: the longest that a call can take to show there, such as "5m". Only after that does a miss prove anything`)
+	m.Add(!hasLookup && hasBound, key+".late_call_bound", "applies only to a check with absent, and without key_lifetime")
+	for _, r := range a.routes {
+		first := a.routesOf(r.Provider)[0]
+		m.Add(first.doubtClass() != r.doubtClass(), r.key+".provider", "is that of %s, which settles a call in doubt in another way", first.key)
+	}
+}
+
+func (a *api) routesOf(provider string) []*route {
+	return slices.DeleteFunc(slices.Clone(a.routes), func(r *route) bool { return r.Provider != provider })
+}
+
+// providers returns the ledger's providers for all the APIs, with their chores.
+func (g *Gateway) providers() (all []client.Provider) {
+	for _, name := range rules.Sorted(g.config.APIs) {
+		a := g.config.APIs[name]
+		for _, r := range a.routes {
+			if a.routesOf(r.Provider)[0] == r {
+				all = append(all, duties{g, a}.provider(r.Provider))
+			}
+		}
+	}
+	return all
+}
+
+// duties does the chores of one API. It is a rules.Sender.
+type duties struct {
+	*Gateway
+	api *api
+}
+
+func (d duties) provider(name string) client.Provider {
+	p := client.Provider{
+		Name: name, Capacity: d.api.Capacity, MaxChecksPerSecond: d.api.MaxChecksPerS, PendingCheck: d.api.PendingCheck.Duration,
+		NothingToUndo: true, LeavesToOthers: d.leavesToOthers, Timeout: 2*d.config.Timeout.Duration + slack, // A repeat, and then a search.
+	}
+	repeats := false
+	for _, r := range d.api.routesOf(name) {
+		p.NothingToUndo = p.NothingToUndo && r.NothingToUndo
+		if r.Cancel != nil {
+			p.Cancel = checks.Cancel(d.undo)
+		}
+		if r.Check != nil {
+			p.Check, p.NeedsToken, repeats = d.check, p.NeedsToken || r.Check.NeedsToken(), repeats || r.Check.Repeats()
+		}
+		if r.isLookup() {
+			p.LateCallBound = d.api.LateCallBound.Duration
+		}
+	}
+	p.Fencing = p.NeedsToken && !repeats
+	return p
+}
+
+// routeOf is nil unless one of the API's routes made the claim.
+func (a *api) routeOf(claim *client.Claim) (*route, *request) {
+	q := storedRequest(claim)
+	if q == nil {
+		return nil, nil
+	}
+	segments, ok := splitPath(q.Path)
+	if r := a.match(q.Method, segments); ok && r != nil && r.Provider == claim.Provider {
+		return r, q
+	}
+	return nil, nil
+}
+
+func (a *api) match(method string, segments []string) *route {
+	for _, r := range a.routes {
+		if r.pattern.matches(method, segments) {
+			return r
+		}
+	}
+	return nil
+}
+
+// fill makes the request of a chore. It goes with the stored headers of the call, which may choose the account.
+func (r *route) fill(o *outline, call *request, claim *client.Claim) (*request, error) {
+	values := call.scope(r.pattern)
+	values[rules.FromToken], values[rules.FromCancelKey], values[rules.FromResult] = claim.Token, client.CancelKey(claim), stored(claim.Receipt).Document()
+	q, err := o.fill(values)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", o.Request, err)
+	}
+	for _, name := range r.api.StoreHeaders {
+		if value, has := call.Headers[name]; has {
+			q.Headers[name] = value
+		}
+	}
+	return q, nil
+}
+
+var errNoRoute = errors.New("the claim is not for a route of this file that has a check")
+
+func (d duties) leavesToOthers(_ context.Context, claim *client.Claim, cancels bool) bool {
+	r, _ := d.api.routeOf(claim)
+	return r == nil || cancels && !r.canUndo(claim) || !cancels && r.Check == nil
+}
+
+func (d duties) check(ctx context.Context, claim *client.Claim) (client.Finding, error) {
+	r, _ := d.api.routeOf(claim)
+	if r == nil || r.Check == nil {
+		return client.Finding{Outcome: client.Unknown}, errNoRoute
+	}
+	checker := rules.Checker{Check: &r.Check.Check, Sender: d, Searches: r.Check.Request != "", Throttled: d.api.Throttled, Ledger: d.ledger, Log: d.log}
+	return checker.Find(ctx, claim)
+}
+
+func (d duties) searchRequest(claim *client.Claim) (*request, error) {
+	r, call := d.api.routeOf(claim)
+	if r == nil || r.Check == nil || r.Check.Request == "" {
+		return nil, errNoRoute
+	}
+	return r.fill(&r.Check.outline, call, claim)
+}
+
+func (d duties) SearchFor(claim *client.Claim) (string, error) {
+	q, err := d.searchRequest(claim)
+	if err != nil {
+		return "", err
+	}
+	return string(q.encode()), nil
+}
+
+func (d duties) Search(ctx context.Context, claim *client.Claim) (rules.Answer, error) {
+	q, err := d.searchRequest(claim)
+	if err != nil {
+		return nil, err
+	}
+	return d.send(ctx, d.api, q, http.Header{}), nil
+}
+
+func (d duties) Repeat(ctx context.Context, claim *client.Claim) (rules.Answer, error) {
+	r, call := d.api.routeOf(claim) // check has found it.
+	return d.send(ctx, d.api, call, http.Header{}, r.withToken(claim.Token)...), nil
+}
+
+func (r *route) withToken(token string) []placed {
+	if r.Token == nil {
+		return nil
+	}
+	return []placed{{*r.Token, token}}
+}
+
+func (d duties) RuleOf(claim *client.Claim) *rules.Rule {
+	if r, _ := d.api.routeOf(claim); r != nil {
+		return &r.Rule
+	}
+	return nil
+}
+
+func (duties) Stored(receipt []byte) rules.Answer { return stored(receipt) }
+
+// canUndo is false for a sale that has been followed up, since the cancel's templates read only one call.
+func (r *route) canUndo(claim *client.Claim) bool {
+	return r.Cancel != nil && len(claim.Amended) == 0 && !rules.CouldBeReplayed(r.Cancel.refs, claim)
+}
+
+func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, _ error) {
+	r, call := d.api.routeOf(claim)
+	if r == nil || !r.canUndo(claim) {
+		return 0, checks.ErrKept
+	}
+	q, err := r.fill(&r.Cancel.outline, call, claim)
+	if err != nil {
+		return 0, err
+	}
+	return 0, r.Cancel.Read(d.send(ctx, d.api, q, http.Header{}), d.api.Throttled)
+}

@@ -1,0 +1,197 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/segmentio/encoding/json"
+
+	"intentledger/client"
+	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
+)
+
+const formType = "application/x-www-form-urlencoded"
+
+// request is a call as a claim stores it: without its token, and without credentials. The first send and a check's
+// repeat are both made from it, so they are the same bytes.
+type request struct {
+	Method  string            `json:"method"`
+	Path    string            `json:"path"` // Escaped, and below the API's URL.
+	Query   string            `json:"query,omitempty"`
+	Headers map[string]string `json:"headers,omitempty"`
+	// At most one of these is the body.
+	JSON  json.RawMessage `json:"json,omitempty"`
+	Form  string          `json:"form,omitempty"`
+	Bytes []byte          `json:"bytes,omitempty"`
+
+	parsed any // JSON as a document, once it has been asked for.
+}
+
+// setBody goes by the content first, since curl and urllib call any body a form.
+func (q *request) setBody(contentType string, body []byte) (err error) {
+	mediaType, _, _ := strings.Cut(strings.ToLower(contentType), ";")
+	switch trimmed := bytes.TrimSpace(body); {
+	case len(body) == 0:
+	case bytes.HasPrefix(trimmed, []byte("{")), bytes.HasPrefix(trimmed, []byte("[")) && strings.Contains(mediaType, "json"):
+		q.JSON = trimmed
+		q.parsed, err = jsondoc.ParseStrictly(trimmed)
+	case strings.TrimSpace(mediaType) == formType:
+		q.Form = string(body)
+		err = checkPairs(q.Form)
+	default:
+		q.Bytes = body
+	}
+	if err != nil {
+		return fmt.Errorf("the body cannot be read: %w", err)
+	}
+	return nil
+}
+
+func (q *request) document() any {
+	if q.parsed == nil && q.JSON != nil {
+		_ = jsondoc.Parse(q.JSON, &q.parsed) // It was checked before it was stored.
+	}
+	return q.parsed
+}
+
+// scope gives templates the request's values. p is the pattern that it matches.
+func (q *request) scope(p pattern) rules.Scope {
+	segments, _ := splitPath(q.Path)
+	headers := url.Values{}
+	for name, value := range q.Headers {
+		headers.Set(name, value)
+	}
+	s := rules.Scope{rules.FromPath: p.values(segments), rules.FromQuery: pairs(q.Query), rules.FromHeader: headers, rules.FromBody: q.document()}
+	if q.Form != "" {
+		s[rules.FromBody] = pairs(q.Form)
+	}
+	return s
+}
+
+// remove takes out whatever the agent put in a place that the gateway fills.
+func (q *request) remove(p place) {
+	switch fields, _ := q.document().(jsondoc.Object); {
+	case p.source == rules.FromHeader:
+		delete(q.Headers, p.name)
+	case p.source == rules.FromQuery:
+		q.Query = withoutPair(q.Query, p.name)
+	case q.Form != "":
+		q.Form = withoutPair(q.Form, p.name)
+	default:
+		if _, has := jsondoc.Find(fields, p.name); has {
+			q.parsed = jsondoc.With(fields, p.name, nil)
+			q.JSON = jsondoc.Encode(q.parsed)
+		}
+	}
+}
+
+// canHold returns why a value could not be put in a place, if so.
+func (q *request) canHold(p place) error {
+	if p.source != rules.FromBody || q.isForm() {
+		return nil
+	}
+	fields, isObject := q.document().(jsondoc.Object)
+	if !isObject {
+		return errors.New("the body must be a JSON object or a form")
+	}
+	if holder := jsondoc.NotAnObjectOn(fields, p.name); holder != "" {
+		return fmt.Errorf("body.%s must be an object", holder)
+	}
+	return nil
+}
+
+func (q *request) isForm() bool {
+	return q.Form != "" || q.JSON == nil && q.Bytes == nil && strings.HasPrefix(q.Headers["Content-Type"], formType)
+}
+
+// encode does not scan the JSON body again, nor respell it.
+func (q *request) encode() []byte {
+	rest := *q
+	rest.JSON = nil
+	data := jsondoc.Encode(&rest)
+	if q.JSON == nil {
+		return data
+	}
+	return slices.Concat(data[:len(data)-1], []byte(`,"json":`), q.JSON, []byte("}"))
+}
+
+// storedRequest is nil unless a gateway made the claim.
+func storedRequest(claim *client.Claim) *request {
+	q := new(request)
+	if jsondoc.Parse(claim.Request, q) != nil || q.Method == "" || !strings.HasPrefix(q.Path, "/") {
+		return nil
+	}
+	return q
+}
+
+// repeats compares by value, since clients differ in the order of fields. Of the headers, only the named ones count.
+func (q *request) repeats(earlier *request, headers []string) bool {
+	if earlier == nil || q.Method != earlier.Method || !bytes.Equal(q.Bytes, earlier.Bytes) {
+		return false
+	}
+	path, _ := splitPath(q.Path)
+	earlierPath, _ := splitPath(earlier.Path)
+	return slices.Equal(path, earlierPath) && reflect.DeepEqual(pairs(q.Query), pairs(earlier.Query)) && reflect.DeepEqual(pairs(q.Form), pairs(earlier.Form)) &&
+		!slices.ContainsFunc(headers, func(name string) bool { return q.Headers[name] != earlier.Headers[name] }) &&
+		(bytes.Equal(q.JSON, earlier.JSON) || jsondoc.Equal(q.document(), earlier.document()))
+}
+
+// outgoing makes the request for an API. Only its path, query and headers come from a caller, so it can go to no other host.
+func (q *request) outgoing(ctx context.Context, base *url.URL, header http.Header, values []placed) (*http.Request, error) {
+	for name, value := range q.Headers {
+		if !isOwnHeader(name) {
+			header.Set(name, value)
+		}
+	}
+	filled := *q
+	for _, v := range values {
+		switch {
+		case v.source == rules.FromHeader:
+			header.Set(v.name, v.value)
+		case v.source == rules.FromQuery:
+			filled.Query = withPair(filled.Query, v.name, v.value)
+		case q.isForm():
+			filled.Form = withPair(filled.Form, v.name, v.value)
+		case q.JSON != nil:
+			filled.putField(v.name, v.value)
+		}
+	}
+	body := filled.Bytes
+	if filled.JSON != nil {
+		body = filled.JSON
+	} else if filled.Form != "" {
+		body = []byte(filled.Form)
+	}
+	out, err := http.NewRequestWithContext(ctx, q.Method, "", bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	out.URL, out.Host, out.Header = below(base, q.Path, filled.Query), "", header
+	return out, nil
+}
+
+// putField leaves the body's own bytes as they are, where it can.
+func (q *request) putField(path, value string) {
+	fields, _ := q.document().(jsondoc.Object)
+	first, _, _ := strings.Cut(path, ".")
+	if _, has := fields[first]; has || len(fields) == 0 {
+		q.JSON = jsondoc.Encode(jsondoc.With(fields, path, value))
+	} else {
+		added := jsondoc.Encode(jsondoc.With(nil, path, value))
+		q.JSON = slices.Concat(added[:len(added)-1], []byte(","), q.JSON[1:])
+	}
+	q.parsed = jsondoc.With(fields, path, value)
+}
+
+func below(base *url.URL, escapedPath, query string) *url.URL {
+	raw := strings.TrimSuffix(base.EscapedPath(), "/") + escapedPath
+	return &url.URL{Scheme: base.Scheme, Host: base.Host, Path: unescaped(raw), RawPath: raw, RawQuery: query}
+}
