@@ -13,7 +13,12 @@ import (
 // reaches only its owner, and it does not outlive an owner that is killed.
 func spawn(cmd *exec.Cmd, cpus []int) error {
 	if len(cpus) > 0 {
-		var set unix.CPUSet
+		var own, set unix.CPUSet
+		if err := unix.SchedGetaffinity(0, &own); err != nil {
+			return err
+		}
+		// This may be the main thread, whose CPUs pass for the whole process's.
+		defer func() { _ = unix.SchedSetaffinity(0, &own) }()
 		for _, cpu := range cpus {
 			set.Set(cpu)
 		}
