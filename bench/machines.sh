@@ -5,6 +5,7 @@
 #   bench/machines.sh sample HOST,... PORT [PROGRAM...]  record this machine, and any programs of those names, until stop
 #   bench/machines.sh nodes ADDR,... HOST FOLDER         start the nodes whose address is on HOST, on empty folders in FOLDER
 #   bench/machines.sh init ADDR,...                      create the cluster, from any one machine
+#   bench/machines.sh relay ADDR,... LISTEN              start a relay, which this machine's workers use until it is stopped
 #   bench/machines.sh load ADDR,... I/N AT NAME FILE [EDIT]   be generator I of N for a workload, which jq's EDIT may change
 #   bench/machines.sh freeze AT SECONDS                  freeze this machine's nodes for so long
 #   bench/machines.sh profile AT SECONDS NAME            take the CPU profile of this machine's first node
@@ -66,10 +67,13 @@ init() {
   note founded
 }
 
+relay() { start relay - "$BIN/intentledger" relay --addr "$(cut -d, -f1-3 <<<"$1")" --listen "$2" && echo "$2" >"$REPORTS/relay"; }
+
 load() {
-  local name=load-$4.${2%/*} status=0
+  local name=load-$4.${2%/*} status=0 through=()
+  [[ ! -e $running/relay ]] || through=(--relay "$(<"$REPORTS/relay")")
   jq "${6:-.}" "$5" >"$REPORTS/$4.workload"
-  start "$name" - "$BIN/wayfarer" run "$REPORTS/$4.workload" --addr "$1" --seed "$3" --shard "$2" \
+  start "$name" - "$BIN/wayfarer" run "$REPORTS/$4.workload" --addr "$1" --seed "$3" --shard "$2" "${through[@]}" \
     --start-at "$(date -Iseconds -d "@$3")" --report "$REPORTS/$name.json"
   wait $! || status=$?
   rm -f "$running/$name"
@@ -123,7 +127,7 @@ stop() {
 }
 
 case ${1:-} in
-sample | nodes | init | load | freeze | profile | floor-nodes | floor | stop)
+sample | nodes | init | relay | load | freeze | profile | floor-nodes | floor | stop)
   mkdir -p "$running"
   export INTENTLEDGER_CA=$CERTS/ca.crt INTENTLEDGER_KEY
   INTENTLEDGER_KEY=$(<"$CERTS/first.key")

@@ -6,17 +6,18 @@
 #   bench/nodes.sh BIN 3 10        its control: ten clusters of 3, side by side on the same cores
 #
 # RATE is the effects/s for each node, and WORKERS the workers for each node. WARMUP must outlast the workers' dials.
+# RELAYS deals each cluster's workers to so many relays. Their CPU, and the packets between them and their workers, are counted apart.
 # LOSS=SECONDS freezes one of the RACKS for that long after the count. INIT_FLAGS go to init, and KEEP names a folder for the logs.
-# It needs Linux, jq, curl and ip, and perf for the system calls. It runs in a network namespace, so it counts only its own packets.
+# It needs Linux, jq, curl, ip and ss, and perf for the system calls. It runs in a network namespace, so it counts only its own packets.
 set -euo pipefail
 if [[ -z ${IN_NAMESPACE:-} ]]; then
   ((EUID == 0)) || as_root=--map-root-user
   IN_NAMESPACE=1 exec unshare --net ${as_root:-} "$0" "$@"
 fi
 bin=${1:?usage: nodes.sh BIN NODES [CLUSTERS]} size=${2:?} clusters=${3:-1}
-RATE=${RATE:-100} WORKERS=${WORKERS:-34} WARMUP=${WARMUP:-50} LENGTH=${LENGTH:-10} RACKS=${RACKS:-3} LOSS=${LOSS:-0}
-nodes=$((size * clusters)) pids=() work=$(mktemp -d)
-trap 'kill -KILL "${pids[@]}"; wait 2>/dev/null; [[ -z ${KEEP:-} ]] || cp "$work"/*.{log,json} "$KEEP"; rm -rf "$work"' EXIT
+RATE=${RATE:-100} WORKERS=${WORKERS:-34} WARMUP=${WARMUP:-50} LENGTH=${LENGTH:-10} RACKS=${RACKS:-3} LOSS=${LOSS:-0} RELAYS=${RELAYS:-0}
+nodes=$((size * clusters)) pids=() relays=() work=$(mktemp -d)
+trap 'kill -KILL "${pids[@]}" "${relays[@]}"; wait 2>/dev/null; [[ -z ${KEEP:-} ]] || cp "$work"/*.{log,json} "$KEEP"; rm -rf "$work"' EXIT
 
 ip link set lo up
 "$bin/intentledger" certs --dir "$work/certs" 127.0.0.1 >/dev/null
@@ -51,9 +52,14 @@ scrape() {
 
 # The kernel's, likewise.
 sample() {
+  local all data
+  read -r all data < <(ss -Htin '( sport >= 6000 and sport < 7000 ) or ( dport >= 6000 and dport < 7000 )' |
+    awk '{ for (i = 1; i <= NF; i++) { split($i, pair, ":"); sum[pair[1]] += pair[2] } } END { print sum["segs_out"] + 0, sum["data_segs_out"] + 0 }')
+  echo -e "packets -$all\nbare_acks $((data - all))\nrelays:packets $all"
   awk '/^Tcp(Ext)?:/ { if ($2 ~ /^[A-Z]/) split($0, name); else for (i in name) count[name[i]] = $i }
     END { print "packets", count["OutSegs"]; print "bare_acks", count["OutSegs"] - count["TCPOrigDataSent"]; print "dials", count["ActiveOpens"] }' /proc/net/{snmp,netstat}
   for pid in "${pids[@]}"; do echo /proc/"$pid"/task/*/schedstat; done | xargs cat | awk '{ cpu += $1; runs += $3 } END { printf "cpu_us %d\nwake-ups %d\n", cpu / 1000, runs }'
+  for pid in "${relays[@]}"; do cat /proc/"$pid"/task/*/schedstat; done | awk '{ cpu += $1 } END { printf "relays:cpu_us %d\n", cpu / 1000 }'
 }
 
 # count TITLE DIVISOR prints the growth of each counter in LENGTH seconds.
@@ -69,13 +75,18 @@ count() {
 }
 
 start_load() {
-  local i end=$((WARMUP + LENGTH + 5)) events='[]'
+  local i port end=$((WARMUP + LENGTH + 5)) events='[]'
   ((LOSS == 0)) || events="[{at_s: $end, do: \"pause\", racks: [1], for_s: $LOSS}]"
   # Trips of two steps reach their steady state within the warm-up.
   jq ".workers = $WORKERS * $size | .chore_workers = .workers | .trips[].steps = 2 | .events = $events
     | .warmup_s = $WARMUP | .duration_s = $end + 2 * $LOSS" "$(dirname "$0")/../workloads/fleet-secure.json" >"$work/fleet.json"
   for ((i = 0; i < clusters; i++)); do
-    "$bin/wayfarer" run "$work/fleet.json" --addr "$(members $i)" --scale "$(jq -n "$RATE * $size / 6000")" --seed "$RANDOM" \
+    local through=()
+    for port in $(seq $((6000 + i * RELAYS)) $((5999 + (i + 1) * RELAYS))); do
+      "$bin/intentledger" relay --addr "$(members $i)" --listen "127.0.0.1:$port" >"$work/relay$port.log" 2>&1 &
+      relays+=($!) through=(--relay "${through[1]:+${through[1]},}127.0.0.1:$port")
+    done
+    "$bin/wayfarer" run "$work/fleet.json" --addr "$(members $i)" "${through[@]}" --scale "$(jq -n "$RATE * $size / 6000")" --seed "$RANDOM" \
       --report "$work/report$i.json" >"$work/load$i.log" 2>&1 &
     generators+=($!)
   done

@@ -29,6 +29,7 @@ type dialer struct {
 	transport Transport
 	silence   time.Duration
 	dial      dialFunc // The user's, or nil.
+	gathers   bool
 }
 
 type dialFunc func(ctx context.Context, network, addr string) (net.Conn, error)

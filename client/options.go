@@ -53,6 +53,8 @@ type Options struct {
 	WallClock func() time.Time
 	// Hooks let a test stop an agent in the middle of a call. Package ledgertest is built on them.
 	Hooks Hooks
+
+	gathers bool // Set for an Uplink.
 }
 
 // Transport is how operations travel to a node.
@@ -84,6 +86,7 @@ func newDialer(o Options) (*dialer, []string, error) {
 		transport: o.Transport,
 		silence:   cmp.Or(o.Silence, defaultSilence),
 		dial:      o.Dial,
+		gathers:   o.gathers,
 	}
 	if strings.ContainsFunc(d.key, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return nil, nil, invalidf("the API key has a space or a character that is not printable ASCII")

@@ -139,6 +139,9 @@ class Window:
                 max((s["late_us"] / 1000 for s in m.between(*self.span)), default=0) for m in servers
             ),
             "A generator's cores": self.cores(generators, "load-"),
+            "Its relay's": self.cores(generators, "relay"),
+            "Its machine's TCP segments/s": self.of_machines(generators, "machine/OutSegs".__eq__),
+            "Its machine's withheld cores": self.of_machines(generators, "machine/steal_ms".__eq__, 1000),
             "Its machine's other programs": self.cores(generators, "other-"),
             "Its machine's idle cores": self.of_machines(generators, "machine/idle_ms".__eq__, 1000),
             "The nodes' CPU for an effect, µs": 1000 * cpu_ms / max(self.effects, 1),

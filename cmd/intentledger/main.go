@@ -45,6 +45,7 @@ var commands = []command{
 	{"salvage", "merge what stopped nodes' folders still hold into a backup", runSalvage},
 	{"import", "record effects that were made outside the ledger", runImport},
 	{"reconcile", "compare a provider's statement with the ledger, and put that right", runReconcile},
+	{"relay", "carry all of a machine's workers on one connection to each node", runRelay},
 	{"mcp", "protect an agent's calls to an MCP server", runMCP},
 	{"gateway", "protect an agent's requests to REST APIs and MCP servers", runGateway},
 }

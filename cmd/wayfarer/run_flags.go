@@ -55,6 +55,10 @@ func parseRun(args []string) (*runOptions, error) {
 		o.Addrs = strings.Split(text, ",")
 		return nil
 	})
+	f.Func("relay", "deal the workers to the relays at `ADDR,...`; the audit and the probes go straight to the nodes", func(text string) error {
+		o.Firm.Relays = strings.Split(text, ",")
+		return nil
+	})
 	o.Processes = wayfarer.AsManyAsNeeded
 	f.Func("processes", "spread the workers over `N` processes (default: as many as their connections need)", func(text string) (err error) {
 		if o.Processes, err = strconv.Atoi(text); err != nil || o.Processes < 1 {

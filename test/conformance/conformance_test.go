@@ -102,10 +102,11 @@ func play(t *testing.T, script script, cluster *localcluster.Cluster, argv []str
 }
 
 func (s *scenario) start(name, key string) {
-	s.drivers[name] = spawn(s.t, s.argv, []string{
-		"INTENTLEDGER_ADDR=" + strings.Join(s.cluster.Addrs(), ","),
-		"INTENTLEDGER_KEY=" + key, "INTENTLEDGER_CA=" + s.cluster.Credentials.CAFile,
-	}, s.world.asked)
+	addrs, ca := strings.Join(s.cluster.Addrs(), ","), s.cluster.Credentials.CAFile
+	if os.Getenv("CONFORMANCE_RELAY") != "" {
+		addrs, ca = clustertest.StartRelay(s.t, s.cluster), ""
+	}
+	s.drivers[name] = spawn(s.t, s.argv, []string{"INTENTLEDGER_ADDR=" + addrs, "INTENTLEDGER_KEY=" + key, "INTENTLEDGER_CA=" + ca}, s.world.asked)
 }
 
 func (s *scenario) driver(name string) *process {

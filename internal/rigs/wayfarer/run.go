@@ -2,6 +2,7 @@
 package wayfarer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -104,6 +105,10 @@ func Run(ctx context.Context, w *workload.Workload, c Config) (*report.Report, e
 	} else if len(c.Addrs) > 0 {
 		prefix = strings.ToLower(rand.Text()[:10]) + "."
 		r.note("this run's tasks and providers are named %s*; the nodes' CPU and memory are not measured", prefix)
+	}
+	if len(c.Firm.Relays) > 0 { // The workers would take the environment's CA to mean that a relay speaks TLS.
+		options.CAFile, options.Key = cmp.Or(options.CAFile, os.Getenv("INTENTLEDGER_CA")), cmp.Or(options.Key, os.Getenv("INTENTLEDGER_KEY"))
+		_ = os.Unsetenv("INTENTLEDGER_CA")
 	}
 	if processes > 1 {
 		defer r.stopAssistants()

@@ -23,7 +23,7 @@ type fieldShape struct {
 var shapes sync.Map // By protoreflect.MessageDescriptor.
 
 // shapeOf relies on the API having no recursive messages, and in requests no fixed-width
-// numbers but single ones of type fixed64.
+// numbers but single ones of type fixed32 or fixed64.
 func shapeOf(kind protoreflect.MessageDescriptor) shape {
 	if s, ok := shapes.Load(kind); ok {
 		return s.(shape)
@@ -38,6 +38,8 @@ func shapeOf(kind protoreflect.MessageDescriptor) shape {
 		case protoreflect.StringKind, protoreflect.BytesKind:
 		case protoreflect.Fixed64Kind:
 			f.wireType = protowire.Fixed64Type
+		case protoreflect.Fixed32Kind:
+			f.wireType = protowire.Fixed32Type
 		default:
 			f.wireType = protowire.VarintType
 		}
@@ -67,6 +69,9 @@ func (c *census) check(data []byte, s shape) error {
 	}
 	return nil
 }
+
+// CheckExchange refuses the messages for which a node would end a stream. A relay must not pass those on.
+func CheckExchange(data []byte) error { return new(census).check(data, exchangeShape) }
 
 // add also refuses what is malformed, some of which the generated decoder accepts: it lets
 // the key of a map's entry run past the entry's end, so that every entry can copy the whole

@@ -31,6 +31,7 @@ type Options struct {
 	LateCallBound   *time.Duration
 	StormControlOff bool
 	HideCapacity    bool
+	Relays          []string  // If there are any, each worker uses one.
 	Erase           bool      // End the audit with a retention period for the namespace.
 	History         io.Writer `json:"-"`
 	// Witness, if set, is shown the events of each task that is still whole at the end.
@@ -115,6 +116,7 @@ func New(w *workload.Workload, o Options, prefix string, fail func(error)) *Firm
 // Connect makes the clients, and tells the ledger of the providers and the shared tasks.
 func (f *Firm) Connect(ctx context.Context, o client.Options) (err error) {
 	f.ledger, o.Trace = o, f.observe
+	f.fleet.relays = f.Relays
 	if err := f.fleet.start(ctx, f.w.Workers, o, f.fail); err != nil {
 		return err
 	}

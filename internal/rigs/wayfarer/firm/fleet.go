@@ -34,6 +34,7 @@ const handshakesAtOnce = 3
 // attempt always has somewhere to run.
 type fleet struct {
 	options    client.Options
+	relays     []string
 	fail       func(error)
 	places     []atomic.Pointer[worker]
 	handshakes cable.Handshakes
@@ -86,6 +87,9 @@ func (fl *fleet) startWorker() (_ *worker, err error) {
 		return nil, client.ErrClosed
 	}
 	w, o := &worker{attempts: map[*attempt]struct{}{}}, fl.options
+	if len(fl.relays) > 0 {
+		o.Addrs, o.CAFile = []string{fl.relays[len(fl.started)%len(fl.relays)]}, ""
+	}
 	o.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		conn, err := w.cable.Dial(ctx, network, addr)
 		// The SDK would take this for a node's fault, and the report would blame the ledger.

@@ -1,0 +1,181 @@
+// Package relay carries all the workers of one machine on one connection to each node.
+//
+// To a worker it is a cluster of one node. It keeps nothing and has no key: each key's workers share
+// an uplink that shows that key, so the nodes judge every request as if it had come straight to them.
+package relay
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/api/intentledger/v1/ledgerv1connect"
+	"intentledger/client"
+	"intentledger/internal/common/duplex"
+)
+
+// An uplink outlasts its last user by keptFor, so that workers which live for one job need no handshake.
+const keptFor = 10 * time.Minute
+
+// A Relay is an http.Handler for HTTP/1.1.
+type Relay struct {
+	cluster client.Options
+	calls   http.Handler
+	open    context.Context
+	close   context.CancelFunc
+
+	mu      sync.Mutex
+	uplinks map[string]*uplink // By key.
+}
+
+type uplink struct {
+	*client.Uplink
+	users  int // Under Relay.mu.
+	expiry *time.Timer
+}
+
+// New returns a relay to the cluster that the options name. Their Key must be empty, and so must $INTENTLEDGER_KEY.
+func New(cluster client.Options) (*Relay, error) {
+	trial, err := client.NewUplink(cluster)
+	if err != nil {
+		return nil, err
+	}
+	trial.Close()
+
+	services, rpc := connect.NewServer(), http.NewServeMux()
+	ledgerv1connect.RegisterStreamHandler(services, routes{})
+	connecthttp.Mount(rpc, services, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxMessageBytes))
+	calls := http.NewServeMux()
+	calls.Handle(ledgerv1connect.StreamGetRoutesProcedure, rpc)
+	calls.Handle(ledgerv1connect.StreamExchangeProcedure, duplex.Serve(http.HandlerFunc(serveStream)))
+	calls.HandleFunc("/", passToNode)
+	r := &Relay{cluster: cluster, calls: calls, uplinks: map[string]*uplink{}}
+	r.open, r.close = context.WithCancel(context.Background())
+	return r, nil
+}
+
+// Close ends the streams and the uplinks.
+func (r *Relay) Close() {
+	r.close()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, u := range r.uplinks {
+		u.Close()
+	}
+}
+
+// A caller is a request whose key some node has accepted.
+type caller struct {
+	*client.Uplink
+	addr string // At which it reached the relay.
+}
+
+type callerKey struct{}
+
+func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
+
+func (r *Relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	_, key, _ := strings.Cut(req.Header.Get("Authorization"), " ")
+	u, err := r.join(key)
+	if err != nil {
+		refuse(w, req, connect.NewError(connect.CodeUnauthenticated, err.Error()))
+		return
+	}
+	failure := u.Reach(req.Context())
+	defer r.leave(u, failure != nil && errors.Is(failure, client.ErrDenied))
+	if failure != nil {
+		refuse(w, req, connect.NewError(failure.Code, failure.Message))
+		return
+	}
+	ctx, cancel := context.WithCancelCause(context.WithValue(req.Context(), callerKey{}, caller{u.Uplink, req.Host}))
+	defer cancel(nil)
+	defer context.AfterFunc(r.open, func() { cancel(errStopping) })()
+	r.calls.ServeHTTP(w, req.WithContext(ctx))
+}
+
+func (r *Relay) join(key string) (*uplink, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	u := r.uplinks[key]
+	if u == nil {
+		o := r.cluster
+		o.Key = key
+		opened, err := client.NewUplink(o)
+		if err != nil {
+			return nil, err
+		}
+		u = &uplink{Uplink: opened}
+		u.expiry = time.AfterFunc(keptFor, func() { r.closeIfUnused(key, u) })
+		r.uplinks[key] = u
+	}
+	u.users++
+	return u, nil
+}
+
+// leave does not keep the uplink of a key that was denied, since that would go on dialling.
+func (r *Relay) leave(u *uplink, denied bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if u.users--; denied {
+		u.expiry.Reset(time.Second)
+	} else {
+		u.expiry.Reset(keptFor)
+	}
+}
+
+func (r *Relay) closeIfUnused(key string, u *uplink) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if u.users == 0 && r.uplinks[key] == u {
+		delete(r.uplinks, key)
+		go u.Close()
+	}
+}
+
+// routes shows a worker one node that leads everything.
+type routes struct {
+	ledgerv1connect.UnimplementedStreamHandler
+}
+
+func (routes) GetRoutes(ctx context.Context, req *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error) {
+	const id = 1
+	c := callerOf(ctx)
+	c.Heed(client.Era{Cluster: req.KnownCluster, Generation: req.Generation})
+	era := c.Era()
+	return &v1.GetRoutesResponse{
+		Members: []*v1.Member{{Id: id, Name: "relay", Addr: c.addr}},
+		Routes:  []*v1.Route{{Replicas: []uint64{id}, Leader: id}},
+		Cluster: era.Cluster, Generation: era.Generation, Predecessors: c.Predecessors(),
+		Crowded: true, // The nodes cannot count the workers behind relays.
+	}, nil
+}
+
+// passToNode keeps the Host header, so a keyless node still refuses a web page that has pointed its name at loopback.
+func passToNode(w http.ResponseWriter, req *http.Request) {
+	proxy := httputil.ReverseProxy{
+		Rewrite:   func(*httputil.ProxyRequest) {},
+		Transport: callerOf(req.Context()).Uplink,
+		ErrorHandler: func(w http.ResponseWriter, req *http.Request, err error) {
+			refuse(w, req, connect.Errorf(connect.CodeUnavailable, "%v; a write may or may not have landed", err))
+		},
+	}
+	proxy.ServeHTTP(w, req)
+}
+
+var errorWriter = connecthttp.NewErrorWriter()
+
+func refuse(w http.ResponseWriter, req *http.Request, err error) {
+	if req.Header.Get("Upgrade") != "" && req.ProtoMajor == 1 { // A stream has its errors in its last message.
+		duplex.Serve(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) { _ = errorWriter.Write(w, req, err) })).ServeHTTP(w, req)
+		return
+	}
+	_ = errorWriter.Write(w, req, err) // It fails only if the worker has gone.
+}

@@ -1,0 +1,6 @@
+# A relay on the workers' machine
+
+## The question for thirty machines
+
+With a relay on each of the workers' machines, does one cluster of 30 carry 80% of what ten of 3 do, and what limits it then? Does the fleet come within twice the floor?
+One machine cannot say: 30 nodes need 60 cores, and a packet on loopback costs a tenth of one between these machines. We use 30 machines of three cores, and 20 of eight for the workers and their relays.
