@@ -14,7 +14,8 @@ The first version also waited for the step's cancels to be repeated. But a worke
 - At level 6, the refusal of a price's dry run left no note.
 - The refused call is equal to one that the step was granted later.
 - The step went on only to take effects away, so its retry owes nothing.
-- A declined item has `keep`, and is handed its second choice.
+- A declined or refused item has `keep`, and is handed its second choice. At level 6, a batch with `keep` is OVER_BUDGET, and the step books Bob a lodge and cancels what the batch got, which is nothing.
+  The retry's batch is handed two rooms, so it cancels one. A retry whose model has chosen other rooms sends the same batch, and must be handed them.
 
 No ledger can refuse just these. Take a step that books the Ritz, is refused a call, cancels the Ritz and dies. If the refused call was for the Savoy, its retry must not get the Savoy.
 If it was for a night, and the program goes by what stands and then books the Savoy, its retry must. The two histories are the same, and so is the retry's request.

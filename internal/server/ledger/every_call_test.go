@@ -184,12 +184,15 @@ var limitMoves = parseMoves(
 	"room cancel",
 	"room:bob book inn 210 replace card exclusive",
 	"room:bob book lodge 150 replace card budget",
+	"room cancel-named",
+	"car book van 400 refuse card budget",
 	"payment hold hold 500 replace card",
 	"payment hold no-hold 100 refuse",
 	"payment capture capture total refuse as-its-sale",
 	"payment refund refund 200 refuse",
 	"payment cancel",
 	"batch room book savoy 450 keep card + room:bob book loft 400 keep card",
+	"batch room:bob book no-inn 400 refuse card + room book no-loft 300 refuse card",
 	"batch room:bob book no-inn 400 refuse budget + room book savoy 450 refuse budget",
 )
 
