@@ -8,4 +8,6 @@ After a restore, `reconcile --apply` could not place a capture that lacked its k
 
 The count is kept with the hold, and not in a task. Many such lines name no task, and a claim for one would have to guess its slot and its money.
 
+At first a file was known by its name alone, so June's clean `statement.csv` wiped out the count of May's (TE4). It is now known by its first line's id too.
+
 **Test.** `TestAForgottenFollowUpIsRecordedOnlyWithItsStepsKey`.

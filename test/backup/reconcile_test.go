@@ -187,7 +187,8 @@ func TestAForgottenFollowUpIsRecordedOnlyWithItsStepsKey(t *testing.T) {
 	s.start("import", append(refund, "--id", "R-2", "--step-key", "noise")...).want(1, "with another id")
 	capture, fromNowOn := "id,purpose,of,amount,key\nC-1,capture,H-2,200,", []string{"--apply", "--since", "2100-01-01"}
 	s.reconcile(capture, fromNowOn...).want(1, "would make it again")
-	s.start("release-hold").want(1, `lacks 1 lines of "may.csv"`)
+	s.reconcile("id,purpose,of,amount,key\nR-1,refund,H-1,80,noise", fromNowOn...).want(0) // Another statement of that name.
+	s.start("release-hold").want(1, `lacks 1 lines of "may.csv, which begins with C-1"`)
 	s.start("release-hold", "--accept-data-loss").want(1, "--accept-unplaced")
 	s.reconcile(capture+"none", fromNowOn...).want(0, "Put right: 1.")
 	s.releaseHold()

@@ -34,7 +34,9 @@ func (t rulebook) wentOnFromUnbookedRefusal(s *step) bool {
 		case f.kind == factNoted:
 			var n wire.Note
 			decodeNote(&f, &n)
-			if n.RefusedId != 0 {
+			if n.GivenUp && unbooked > 0 { // That cancel moves no claim, but frees a share of a limit.
+				return true
+			} else if n.RefusedId != 0 {
 				unbooked++
 			} else if n.Call.GetRefused() != 0 && n.Call.Kind == wire.CallNote_KIND_MADE || n.Call.GetKind() == wire.CallNote_KIND_REPEATED && followsRefusal {
 				unbooked = max(unbooked-1, 0) // It is on record.

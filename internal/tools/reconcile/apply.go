@@ -65,7 +65,10 @@ func (c *Comparison) noteUnplaced(ctx context.Context, source string) error {
 	if !c.held {
 		return nil
 	}
-	note := &v1.NoteUnplacedRequest{Provider: c.options.Provider, Statement: strings.ToValidUTF8(source, "?")}
+	if lines := c.statement.Lines; len(lines) > 0 { // Each month's statement may have the same name.
+		source = fmt.Sprintf("%.100s, which begins with %.100s", source, cmp.Or(lines[0].ID, lines[0].Token))
+	}
+	note := &v1.NoteUnplacedRequest{Provider: c.options.Provider, Statement: strings.ToValidUTF8(source[:min(len(source), 250)], "?")}
 	for _, f := range c.Findings {
 		if f.Verdict != LedgerOnly && !f.Fixed {
 			note.Lines++
