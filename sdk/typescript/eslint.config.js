@@ -3,7 +3,7 @@ import js from "@eslint/js";
 import { defineConfig } from "eslint/config";
 import tseslint from "typescript-eslint";
 
-export default defineConfig({ ignores: ["**/.venv", "**/.temporal", "**/console", "**/dist", "**/build", "**/src/gen", "test/cases"] }, js.configs.recommended, {
+export default defineConfig({ ignores: ["bin", "**/.venv", "**/.temporal", "**/console", "**/dist", "**/build", "**/src/gen", "test/cases"] }, js.configs.recommended, {
   files: ["test/finds/**/*.mjs"],
   languageOptions: {
     globals: Object.fromEntries(["AbortController", "AbortSignal", "ReadableStream", "console", "fetch", "process", "setTimeout"].map((name) => [name, "readonly"])),
@@ -22,4 +22,7 @@ export default defineConfig({ ignores: ["**/.venv", "**/.temporal", "**/console"
     "@typescript-eslint/restrict-template-expressions": ["error", { allowNumber: true }],
     "@typescript-eslint/no-floating-promises": ["error", { allowForKnownSafeCalls: [{ from: "package", package: "node:test", name: "test" }] }],
   },
+}, {
+  files: ["examples/mastra/*.ts"], // Its types are installed and checked by .ci/frameworks.
+  extends: [tseslint.configs.disableTypeChecked],
 });

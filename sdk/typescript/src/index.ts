@@ -1,6 +1,8 @@
 /// <reference lib="esnext.disposable" preserve="true" />
 // The TypeScript SDK of intentledger. docs/sdk.md is the guide, and docs/protocol.md has the rules.
 export type { Account, AccountSettings, Holder, Period } from "./accounts.js";
+export { type Call, type ConversationEnding, type ConversationStep, converse, type Question, type Talk } from "./agent/converse.js";
+export { cancelAnyEffect, cancelEffect, keepEffect, type ResolvingTool } from "./agent/resolving.js";
 export type { Attempt, CallOptions } from "./attempt.js";
 export { fencingCheck, type IdempotencyKeys, idempotentCheck, lookupCheck, opaqueCheck, type RepeatGrant, type Search } from "./checks.js";
 export type { ChoreWorker } from "./chores.js";

@@ -1,12 +1,22 @@
 import { randomUUID } from "node:crypto";
 import type { Attempt } from "../attempt.js";
 import { type Claim, isSameName, wireIntent } from "../claim.js";
-import { isCode, isForTheModel, LedgerError, must } from "../errors.js";
+import { invalid, isCode, isForTheModel, LedgerError, must } from "../errors.js";
 import { IfDiffers, TurnCallEnd } from "../gen/intentledger/v1/ledger_pb.js";
 import { follow, Stop } from "../signals.js";
+import type { Step } from "../step.js";
 import { type Ask, wireId } from "./call.js";
 import { type Pause, recallPause, storePause, wordingOf } from "./pause.js";
 import type { Member, Turn } from "./turn.js";
+
+export interface AgentStep extends Step {
+  /** What the step is for, or none if it may only talk. Nothing else shows whether a model that has stopped has done all of its job. */
+  requires: NonNullable<Step["requires"]>;
+}
+
+export function needRequires(step: Step): void {
+  if (!step.requires) throw invalid('say what the step is for, as in requires: [{ kind: "payment" }], or give requires: [] if it may only talk');
+}
 
 /** What a model has been told of an attempt's effects, and what it has left undone. It knows of no framework. */
 export class Conversation {

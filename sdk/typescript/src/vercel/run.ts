@@ -1,15 +1,12 @@
 // Runs a call of the AI SDK as an attempt, and decides whether it has finished the step.
 import type { FinishReason, StoppedBy } from "ai";
 import { currentToolCall } from "../agent/call.js";
-import { invalid, LedgerError } from "../errors.js";
+import { type AgentStep, needRequires } from "../agent/conversation.js";
+import { LedgerError } from "../errors.js";
 import type { Ledger } from "../ledger.js";
-import type { Step } from "../step.js";
 import { Session } from "./session.js";
 
-export interface AgentStep extends Step {
-  /** What the step is for, or none if it may only talk. Nothing else shows whether a model that has stopped has done all of its job. */
-  requires: NonNullable<Step["requires"]>;
-}
+export type { AgentStep };
 
 /** How a run ended. */
 export interface Ending {
@@ -80,7 +77,7 @@ export function stream<Response extends Streamed>(ledger: Ledger, step: AgentSte
 }
 
 async function attempt(ledger: Ledger, step: AgentStep, signal: AbortSignal | undefined, start: Start<Outcome>): Promise<Ending> {
-  if (!(step as Step).requires) throw invalid('say what the step is for, as in requires: [{ kind: "payment" }], or give requires: [] if it may only talk');
+  needRequires(step);
   const signals = [step.signal, signal].filter((given) => given !== undefined);
   try {
     const result = await ledger.run({ ...step, signal: signals.length > 1 ? AbortSignal.any(signals) : signals[0] }, async (current) => {

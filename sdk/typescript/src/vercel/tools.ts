@@ -1,71 +1,22 @@
 // The tools with which a model acts on a refusal, and protected tools that take a context.
-import { dynamicTool, jsonSchema, type JSONSchema7, type Tool } from "ai";
-import { describe } from "../advice.js";
-import { currentToolCall } from "../agent/call.js";
-import { ModelCall } from "../agent/modelcall.js";
+import { dynamicTool, jsonSchema, type Tool } from "ai";
+import * as resolving from "../agent/resolving.js";
 import type { CallOptions } from "../attempt.js";
 import { invalid } from "../errors.js";
-import { readEffects } from "../reads.js";
-import { readTask } from "../task.js";
 import { foresight } from "../tool.js";
 
-/** The `execute` functions of the tools that keep or cancel, with which they do. */
-export const resolving = new WeakMap<object, "keep" | "cancel">();
-
-interface Resolution {
-  token: string;
-  needs?: string[] | null;
-}
-
-function resolvingTool(how: "keep" | "cancel", description: string, properties: JSONSchema7["properties"], resolve: (input: Resolution, call: ModelCall) => Promise<string>): Tool {
-  const execute = (input: unknown) => {
-    const call = currentToolCall.getStore();
-    if (!(call instanceof ModelCall)) throw invalid("keepEffect and cancelEffect work only in a run of intentledger/vercel");
-    return resolve(input as Resolution, call);
-  };
-  resolving.set(execute, how);
-  const inputSchema = jsonSchema({ type: "object", properties: { token: { type: "string" }, ...properties }, required: ["token"], additionalProperties: false });
-  return dynamicTool({ description, inputSchema, execute });
+function asTool(execute: resolving.ResolvingTool): Tool {
+  return dynamicTool({ description: execute.description, inputSchema: jsonSchema(execute.parameters), execute: execute as (input: unknown) => Promise<string> });
 }
 
 /** Lets the model keep an effect. A run that inherits one has it as `keep_effect` unasked. */
-export const keepEffect = resolvingTool(
-  "keep",
-  "Keep a booking or other action that an earlier run made, given its token. If something that it was for has gone, give as `needs` the tokens of what it is for now.",
-  { needs: { type: "array", items: { type: "string" } } },
-  async ({ token, needs }, call) => {
-    const { attempt } = call.conversation;
-    // Models also give an empty list for no reason. It unties an effect only from what has gone.
-    const forNothing = needs?.length === 0;
-    let claim = await attempt.keep(token, { needs: forNothing ? undefined : (needs ?? undefined) });
-    if (forNothing && claim.unfounded) claim = await attempt.keep(token, { needs });
-    return `Kept: ${describe(claim)}`;
-  },
-);
+export const keepEffect = asTool(resolving.keepEffect);
 
 /** Lets the model cancel an effect of its own step, or one whose base has gone. A run has it only if it is among its tools. */
-export const cancelEffect = resolvingTool("cancel", "Cancel a booking or other action of this step, given its token.", {}, async ({ token }, call) => {
-  if (await isOfAnotherStep(call, token)) throw invalid("that belongs to another step, and this one may cancel only its own. Leave it, and tell the user");
-  return cancel({ token }, call);
-});
+export const cancelEffect = asTool(resolving.cancelEffect);
 
 /** Lets the model cancel any effect of the task. It is for a step whose job is to cancel. */
-export const cancelAnyEffect = resolvingTool("cancel", "Cancel a booking or other action of this task, given its token.", {}, cancel);
-
-async function cancel({ token }: Resolution, call: ModelCall): Promise<string> {
-  return `No longer stands: ${describe(await call.conversation.attempt.cancel(token))}`;
-}
-
-/** A cancel undoes a whole sale, so a refund of another step's charge belongs to that step. */
-async function isOfAnotherStep({ life }: ModelCall, token: string): Promise<boolean> {
-  if (life.observed) return false; // It cancels nothing.
-  const { bridge, ref, signal } = life;
-  const [effects, { open }] = await Promise.all([readEffects(bridge, ref.task, 0, signal), readTask(bridge, ref.task, signal)]);
-  const claims = new Map([...effects.map(({ claim }) => claim), ...open].map((claim) => [claim.token, claim]));
-  const named = claims.get(token);
-  const isUnfounded = open.some((claim) => claim.token === token && claim.unfounded);
-  return named !== undefined && !isUnfounded && (claims.get(named.sale) ?? named).step !== ref.step;
-}
+export const cancelAnyEffect = asTool(resolving.cancelAnyEffect);
 
 /**
  * Makes an `execute` from a protected tool whose arguments come from the model's input and the tool's context.

@@ -1,0 +1,48 @@
+"""Runs a Google ADK agent with its protected calls in turns. Copy this file, and change it as you need."""
+
+import uuid
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from google.adk.agents import LlmAgent
+from google.adk.models import BaseLlm, LlmResponse
+from google.adk.runners import InMemoryRunner
+from google.adk.tools import BaseTool, ToolContext
+from google.genai import types
+
+from intentledger.turns import Call, Talk
+
+
+async def run_adk(
+    talk: Talk, model: str | BaseLlm, tools: Sequence[Any], request: str, needs_approval: Callable[[Call], bool]
+) -> str:
+    answers: dict[str, Any] = {}
+
+    async def after_model(llm_response: LlmResponse, **_: object) -> None:
+        if llm_response.partial:
+            return
+        if llm_response.finish_reason not in (None, types.FinishReason.STOP):
+            raise RuntimeError(f"the model was cut off: {llm_response.finish_reason}")
+        calls: list[Call] = []
+        for asked in llm_response.get_function_calls():
+            asked.id = asked.id or f"adk-{uuid.uuid4()}"
+            calls.append({"id": asked.id, "name": asked.name or "", "args": asked.args or {}})
+        if any(map(needs_approval, calls)):
+            await talk.pause(calls)
+        answers.update(await talk.turn(calls))
+
+    def before_tool(tool: BaseTool, tool_context: ToolContext, **_: object) -> dict[str, Any] | None:
+        """The turn has made the protected calls. ADK makes the others."""
+        call = tool_context.function_call_id or ""
+        return {"result": answers.pop(call)} if call in answers else None
+
+    agent = LlmAgent(
+        name="agent", model=model, tools=list(tools), after_model_callback=after_model, before_tool_callback=before_tool
+    )
+    message = types.UserContent(f"{talk.briefing}\n\n{request}".strip())
+    runner, said = InMemoryRunner(agent), ""
+    session = await runner.session_service.create_session(app_name=runner.app_name, user_id="user")
+    async for event in runner.run_async(user_id="user", session_id=session.id, new_message=message):
+        if event.is_final_response() and event.content:
+            said = "".join(part.text or "" for part in event.content.parts or [])
+    return said

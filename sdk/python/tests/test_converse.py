@@ -1,0 +1,116 @@
+"""The hooks for a framework that has no adapter."""
+
+import asyncio
+import json
+from contextlib import suppress
+
+import pytest
+
+import intentledger as il
+from intentledger.turns import converse, keep_effect
+
+
+class Desk:
+    def __init__(self, hotel, task):
+        self.hotel, self.task = hotel, task
+
+        @il.protect(provider=hotel.provider, intent=il.Intent("lodging"), name="book")
+        async def book(grant, room):
+            if room == "full":
+                raise il.Declined("no room")
+            return hotel.book(grant, room)
+
+        @il.protect(provider=hotel.provider, intent=il.Intent("email"), name="write")
+        def write(grant, text):
+            return hotel.book(grant, text)
+
+        self.tools = [book, write, keep_effect]
+
+    def run(self, work, **options):
+        async def main():
+            async with il.AsyncLedger() as ledger:
+                step = {"task": self.task, "step": "s", "requires": []} | options
+                return await converse(ledger, work, tools=self.tools, **step)
+
+        return asyncio.run(main())
+
+    def ask(self):
+        async def pause(talk):
+            with suppress(il.Paused):  # As a framework may.
+                await talk.pause(both("ritz"))
+            with suppress(il.Paused):
+                await talk.turn(both("ritz"))
+            return "all is well"
+
+        return json.loads(json.dumps(self.run(pause).question))
+
+
+@pytest.fixture
+def desk(hotel, task):
+    return Desk(hotel, task)
+
+
+def both(room):
+    return [
+        {"id": "1", "name": "book", "args": {"room": room}},
+        {"id": "2", "name": "search", "args": {}},
+        {"id": "3", "name": "write", "args": {"text": f"see you at {room}"}},
+    ]
+
+
+async def briefing(talk):
+    return talk.briefing
+
+
+def test_a_turn_is_made_once(desk):
+    for room in "ritz", "savoy":
+        assert desk.run(lambda talk, room=room: talk.turn(both(room))).result == {"1": "ritz", "3": "see you at ritz"}
+    assert desk.hotel.standing() == ["ritz", "see you at ritz"]
+
+
+@pytest.mark.parametrize("args", [{"room": "full"}, {"hotel": "ritz"}, None])
+def test_nothing_follows_a_call_that_fails(desk, args):
+    calls = both("ritz")
+    calls[0]["args"] = args
+    with pytest.raises(il.Unmet) as unmet:
+        desk.run(lambda talk: talk.turn(calls))
+    assert [answer[:8] for answer in unmet.value.result.values()] == ["Not done", "Not done"]
+    assert desk.hotel.standing() == []
+
+
+def test_a_yes_makes_the_calls_that_were_shown_and_no_others(desk):
+    question = desk.ask()
+    assert desk.hotel.standing() == []
+    for forged in {"calls": both("savoy")}, {"calls": question["calls"][1:]}, {"id": "1"}:
+        with pytest.raises(il.Stale):
+            desk.run(briefing, approved=question | forged)
+    assert 'A person approved book {"room": "ritz"}. Its answer: ritz' in desk.run(briefing, approved=question).result
+    assert desk.hotel.standing() == ["ritz", "see you at ritz"]
+
+
+def test_a_run_that_dies_after_the_yes_makes_nothing_twice(desk):
+    async def die(talk):
+        raise ConnectionError
+
+    question = desk.ask()
+    with pytest.raises(ConnectionError):
+        desk.run(die, approved=question)
+    assert "Its answer: ritz" in desk.run(briefing, approved=question).result
+    assert desk.hotel.standing() == ["ritz", "see you at ritz"]
+
+
+def test_a_late_yes_does_not_overturn_a_no(desk):
+    question = desk.ask()
+    with pytest.raises(il.Unmet) as unmet:
+        desk.run(briefing, rejected=question)
+    assert "A person said no to book" in unmet.value.result
+    with pytest.raises(il.Unmet):
+        desk.run(briefing, approved=question)
+    assert desk.hotel.standing() == []
+    assert "said no" in desk.run(briefing, rejected=question, allow_undone=True).result
+
+
+def test_a_plain_function_is_refused_as_a_tool(desk):
+    desk.tools.append(both)
+    with pytest.raises(TypeError, match="protected"):
+        desk.run(briefing)
