@@ -2,6 +2,7 @@
 
 import uuid
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Any
 
 from google.adk.agents import LlmAgent
@@ -10,6 +11,7 @@ from google.adk.runners import InMemoryRunner
 from google.adk.tools import BaseTool, ToolContext
 from google.genai import types
 
+from intentledger import Paused
 from intentledger.turns import Call, Talk
 
 
@@ -18,9 +20,9 @@ async def run_adk(
 ) -> str:
     answers: dict[str, Any] = {}
 
-    async def after_model(llm_response: LlmResponse, **_: object) -> None:
+    async def after_model(llm_response: LlmResponse, **_: object) -> LlmResponse | None:
         if llm_response.partial:
-            return
+            return None
         if llm_response.finish_reason not in (None, types.FinishReason.STOP):
             raise RuntimeError(f"the model was cut off: {llm_response.finish_reason}")
         calls: list[Call] = []
@@ -28,8 +30,11 @@ async def run_adk(
             asked.id = asked.id or f"adk-{uuid.uuid4()}"
             calls.append({"id": asked.id, "name": asked.name or "", "args": asked.args or {}})
         if any(map(needs_approval, calls)):
-            await talk.pause(calls)
+            with suppress(Paused):  # ADK would log it as a failure.
+                await talk.pause(calls)
+            return LlmResponse(content=types.ModelContent("A person has been asked."))
         answers.update(await talk.turn(calls))
+        return None
 
     def before_tool(tool: BaseTool, tool_context: ToolContext, **_: object) -> dict[str, Any] | None:
         """The turn has made the protected calls. ADK makes the others."""

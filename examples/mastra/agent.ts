@@ -12,10 +12,10 @@ export async function runMastra(talk: Talk, model: AgentConfig["model"], schemas
   let answers = new Map<string, unknown>();
   const turns: OutputProcessor = {
     id: "turns",
-    async processOutputStep({ toolCalls = [], finishReason, messageList }) {
+    async processOutputStep({ toolCalls = [], finishReason, messageList, abort }) {
       if (toolCalls.length > 0 && finishReason !== "tool-calls" && finishReason !== "stop") throw new Error(`the model was cut off: ${finishReason}`);
       const calls = toolCalls.map(({ toolCallId: id, toolName: name, args }) => ({ id, name, args: schemas[name]?.input.safeParse(args).data }));
-      if (calls.some(needsApproval)) await talk.pause(calls);
+      if (calls.some(needsApproval)) await talk.pause(calls).catch((why: unknown) => abort(String(why))); // Mastra would log it as a failure.
       answers = await talk.turn(calls);
       return messageList;
     },

@@ -53,7 +53,7 @@ class Talk:
         self._question: Question | None = None
         self._stop: BaseException | None = None
         self.briefing = ""
-        """For the model, before it acts: what earlier attempts left, and how the calls of an answered question ended."""
+        """For the model, before it acts: what earlier attempts left, and how an answered question ended."""
 
     async def turn(self, calls: Sequence[Call]) -> dict[str, Any]:
         """Makes the protected calls of one message, and returns what the model is to be told of each, by its id.
