@@ -4,7 +4,8 @@
     /desk      POST /tickets and /sandboxes, GET /tickets?reference=R, and DELETE /tickets/ID.
     /mail      POST /send. It takes no key, and cannot be searched.
 
-GET /books lists all that they have done. With DELAY=0.2, a call takes up to 0.2 s before it acts, and as long again after.
+GET /books lists all that they have done.
+With DELAY=0.2, a call takes up to 0.2 s before it acts, and as long again after.
 """
 
 import json
