@@ -119,9 +119,10 @@ func (r *run) carryOut(ctx context.Context, e workload.Event, snapshot string) {
 func (r *run) strike(e workload.Event, targets []int, snapshot string) error {
 	switch e.Do {
 	case workload.Kill:
+		r.firm.KillGateways(e.Racks, r.Cluster.Racks)
 		return r.cluster.Kill(targets)
 	case workload.Restart:
-		return r.cluster.Restart(targets)
+		return errors.Join(r.cluster.Restart(targets), r.firm.RestartGateways(e.Racks, r.Cluster.Racks))
 	case workload.Wipe:
 		return r.cluster.Wipe(targets)
 	case workload.RollBack:

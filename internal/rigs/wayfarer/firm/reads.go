@@ -74,6 +74,9 @@ func (f *Firm) list(ctx context.Context, c *client.Client, task uint32, progress
 		}
 		page := res.GetListEffects()
 		for _, e := range page.GetEffects() {
+			if f.w.Gateways > 0 {
+				unwrap(e.Claim)
+			}
 			list = append(list, entryOf(e, name, uint64(len(list)+1)))
 		}
 		if progress != nil {

@@ -99,6 +99,17 @@ func (w *Workload) read(o *object) {
 	})
 	o.children("events", nil, w.readEvent)
 	slices.SortStableFunc(w.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	if w.Gateways = o.count("gateways", 0, 0, 100); w.Gateways > 0 && w.needsSDK() {
+		o.reject("gateways", "stubs behind a gateway only book, so leave out what FORMAT.md lists under this key")
+	}
+}
+
+func (w *Workload) needsSDK() bool {
+	changesIntents := w.Diverge != Diverge{Provider: w.Diverge.Provider, Amount: w.Diverge.Amount}
+	return w.HasWholeTrips() || changesIntents || w.Workers > 1 || w.ChoreWorkers > 0 || w.Pause != (Points{}) || w.Sharing.Cards+w.Sharing.TripsPerTraveller > 0 ||
+		slices.ContainsFunc(w.Shapes, func(s Shape) bool { return s.Budget+s.Loop+s.Rollback > 0 }) ||
+		slices.ContainsFunc(w.Providers, func(p Provider) bool { return p.Kind == Opaque }) ||
+		slices.ContainsFunc(w.Events, func(e Event) bool { return e.Do == Orphan || e.Do == Disconnect })
 }
 
 func (p *Points) read(o *object) {

@@ -19,6 +19,7 @@ type Workload struct {
 	Bursts                  []Burst
 	ClosedTrips             int
 	Workers, ChoreWorkers   int
+	Gateways                int
 	Lease                   time.Duration
 	Retry                   Times
 	Duplicate               float64
