@@ -105,8 +105,8 @@ func TestASlowCallHoldsUpNoOtherSubject(t *testing.T) {
 }
 
 func TestOnlyAClearAnswerIsPassedOn(t *testing.T) {
-	w := newWorld(t, tickets(`, "done": [{"path": "id"}]`))
-	for _, status := range []int{422, 429, 401} {
+	w := newWorld(t, tickets(`, "done": [{"path": "id"}], "declined": [{"path": "error"}]`))
+	for _, status := range []int{200, 422, 429, 401} {
 		w.onNext(answering(status, `{"error": "no"}`))
 		w.expect("POST /tickets", `{"case": 1}`, fmt.Sprint(status, ` declined {"error": "no"}`))
 	}

@@ -111,8 +111,8 @@ func (r *route) fillDefaults(c *Config) {
 	if r.Done == nil {
 		r.Done = slices.DeleteFunc(slices.Clone(usuallyDone), isStated)
 	}
-	if r.Declined == nil {
-		r.Declined = usuallyDeclined
+	if !slices.ContainsFunc(r.Declined, func(m rules.Matcher) bool { return m.Status != nil }) {
+		r.Declined = append(r.Declined, usuallyDeclined...)
 	}
 }
 

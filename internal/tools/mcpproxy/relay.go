@@ -12,6 +12,9 @@ import (
 func (p *Proxy) newServer() *mcp.Server {
 	hello := p.upstream.InitializeResult()
 	has := cmp.Or(hello.Capabilities, &mcp.ServerCapabilities{})
+	if p.config.overHTTP {
+		has = withoutNotifications(has)
+	}
 	options := &mcp.ServerOptions{
 		Instructions:              hello.Instructions,
 		SupportedProtocolVersions: p.protocols(),
@@ -32,6 +35,18 @@ func (p *Proxy) newServer() *mcp.Server {
 	server := mcp.NewServer(cmp.Or(hello.ServerInfo, identity), options)
 	server.AddReceivingMiddleware(p.relay, p.passLogLevel)
 	return server
+}
+
+// withoutNotifications keeps an agent from waiting for any.
+func withoutNotifications(has *mcp.ServerCapabilities) *mcp.ServerCapabilities {
+	quiet := &mcp.ServerCapabilities{Completions: has.Completions}
+	if has.Prompts != nil {
+		quiet.Prompts = new(mcp.PromptCapabilities)
+	}
+	if has.Resources != nil {
+		quiet.Resources = new(mcp.ResourceCapabilities)
+	}
+	return quiet
 }
 
 func (p *Proxy) relay(next mcp.MethodHandler) mcp.MethodHandler {
