@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -246,6 +247,19 @@ func TestAnAnswerOfAnyFormIsGivenAgain(t *testing.T) {
 		first, second := w.sendTo(w.gateway, line, "\x00\xff"), w.sendTo(w.gateway, line, "\x00\xff")
 		if first.text != "202 done "+body || second.text != "202 repeated "+again || (second.header.Get("Intentledger-Shortened") != "") != (body == large) {
 			t.Errorf("%.50q came as %.50q, and then as %.50q", body, first.text, second.text)
+		}
+	}
+}
+
+func TestACheckRepeatsTheVeryBytesOfTheCall(t *testing.T) {
+	w := newWorld(t, `"routes": {"POST /tickets": {"subject": "{body.case}", "token": "body.meta.key", "check": {"key_lifetime": "24h"}}}`)
+	for i, rest := range []string{``, `, "meta": {"z": 1, "a": 2}`, `, "meta": {"key": "mine"}`} {
+		w.onNext(answering(500, ""))
+		w.expect("POST /tickets?b=1&a", fmt.Sprintf(`{"case": %d, "lines": {"z": 1.50, "a": "\u00e9"}%s} `, i, rest), `201 done .*"key":"[A-Z2-7]{20}"`)
+		sent := w.requests()[2*i:]
+		first, _ := io.ReadAll(sent[0].Body)
+		if again, _ := io.ReadAll(sent[1].Body); len(first) == 0 || string(first) != string(again) || sent[1].RequestURI != "/tickets?b=1&a" {
+			t.Errorf("the call was %s, and its repeat %s to %s", first, again, sent[1].RequestURI)
 		}
 	}
 }

@@ -155,8 +155,10 @@ func (s *shop) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 	}
+	seen := r.Clone(context.Background())
+	seen.Body = io.NopCloser(bytes.NewReader(body))
 	s.mu.Lock()
-	s.seen = append(s.seen, r)
+	s.seen = append(s.seen, seen)
 	next := s.next
 	if r.Method == http.MethodPost {
 		s.next = nil

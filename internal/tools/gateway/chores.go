@@ -9,6 +9,7 @@ import (
 
 	"intentledger/client"
 	"intentledger/client/checks"
+	"intentledger/internal/tools/jsondoc"
 	"intentledger/internal/tools/rules"
 )
 
@@ -110,6 +111,7 @@ func (a *api) routeOf(claim *client.Claim) (*route, *request) {
 	}
 	segments, ok := splitPath(q.Path)
 	if r := a.match(q.Method, segments); ok && r != nil && r.Provider == claim.Provider {
+		q.parsed, _ = jsondoc.ParseOuter(q.JSON, r.touches) // As at the first send, so that a repeat is spelled alike.
 		return r, q
 	}
 	return nil, nil

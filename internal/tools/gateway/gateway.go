@@ -171,12 +171,12 @@ func (g *Gateway) dispatch(w http.ResponseWriter, r *http.Request) *reply {
 		return refuse(http.StatusBadRequest, "invalid", "a request may not override its method.")
 	}
 	if route := a.match(r.Method, segments); route != nil {
-		return g.withRequest(w, r, path, func(q *request) *reply {
+		return g.withRequest(w, r, path, route.touches, func(q *request) *reply {
 			return (&call{Gateway: g, route: route, header: r.Header, request: q}).perform(r.Context())
 		})
 	}
 	if routes := a.cancelledBy(r.Method, segments); len(routes) > 0 {
-		return g.withRequest(w, r, path, func(q *request) *reply { return g.cancel(r.Context(), routes, q, r.Header) })
+		return g.withRequest(w, r, path, func(string) bool { return true }, func(q *request) *reply { return g.cancel(r.Context(), routes, q, r.Header) })
 	}
 	if !slices.ContainsFunc(a.passed, func(p pattern) bool { return p.matches(r.Method, segments) }) {
 		return refuse(http.StatusForbidden, "no_such_route", "the gateway's file has %s %s under neither apis.%s.routes nor apis.%[3]s.pass, so it may act and is not protected.", r.Method, jsondoc.Clip(path), name)
@@ -198,7 +198,7 @@ func (g *Gateway) withRoom(r *http.Request, serve func() *reply) *reply {
 }
 
 // withRequest reads the whole of a request.
-func (g *Gateway) withRequest(w http.ResponseWriter, r *http.Request, path string, serve func(*request) *reply) *reply {
+func (g *Gateway) withRequest(w http.ResponseWriter, r *http.Request, path string, reads func(field string) bool, serve func(*request) *reply) *reply {
 	return g.withRoom(r, func() *reply {
 		if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 			return refuse(http.StatusUnsupportedMediaType, "invalid", "the gateway must read the body, so it may not be compressed.")
@@ -216,7 +216,7 @@ func (g *Gateway) withRequest(w http.ResponseWriter, r *http.Request, path strin
 		if err := checkPairs(q.Query); err != nil {
 			return refuseInput(fmt.Errorf("the query cannot be read: %w", err))
 		}
-		if err := q.setBody(r.Header.Get("Content-Type"), body); err != nil {
+		if err := q.setBody(r.Header.Get("Content-Type"), body, reads); err != nil {
 			return refuseInput(err)
 		}
 		return serve(q)

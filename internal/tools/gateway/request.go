@@ -32,17 +32,20 @@ type request struct {
 	Form  string          `json:"form,omitempty"`
 	Bytes []byte          `json:"bytes,omitempty"`
 
-	parsed any // JSON as a document, once it has been asked for.
+	parsed any // JSON as a document, once it has been asked for. A field that its route does not touch may be left encoded.
 }
 
 // setBody goes by the content first, since curl and urllib call any body a form.
-func (q *request) setBody(contentType string, body []byte) (err error) {
+func (q *request) setBody(contentType string, body []byte, reads func(field string) bool) (err error) {
 	mediaType, _, _ := strings.Cut(strings.ToLower(contentType), ";")
 	switch trimmed := bytes.TrimSpace(body); {
 	case len(body) == 0:
-	case bytes.HasPrefix(trimmed, []byte("{")), bytes.HasPrefix(trimmed, []byte("[")) && strings.Contains(mediaType, "json"):
+	case bytes.HasPrefix(trimmed, []byte("{")):
 		q.JSON = trimmed
-		q.parsed, err = jsondoc.ParseStrictly(trimmed)
+		q.parsed, err = jsondoc.ParseOuter(trimmed, reads)
+	case bytes.HasPrefix(trimmed, []byte("[")) && strings.Contains(mediaType, "json"):
+		q.JSON = trimmed
+		q.parsed, err = jsondoc.ParseList(trimmed)
 	case strings.TrimSpace(mediaType) == formType:
 		q.Form = string(body)
 		err = checkPairs(q.Form)
@@ -141,7 +144,7 @@ func (q *request) repeats(earlier *request, headers []string) bool {
 	earlierPath, _ := splitPath(earlier.Path)
 	return slices.Equal(path, earlierPath) && reflect.DeepEqual(pairs(q.Query), pairs(earlier.Query)) && reflect.DeepEqual(pairs(q.Form), pairs(earlier.Form)) &&
 		!slices.ContainsFunc(headers, func(name string) bool { return q.Headers[name] != earlier.Headers[name] }) &&
-		(bytes.Equal(q.JSON, earlier.JSON) || jsondoc.Equal(q.document(), earlier.document()))
+		jsondoc.Equal(q.JSON, earlier.JSON)
 }
 
 // outgoing makes the request for an API. Only its path, query and headers come from a caller, so it can go to no other host.

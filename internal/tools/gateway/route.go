@@ -56,6 +56,16 @@ func (r *route) keeps() bool { return r.IfDiffers == "keep" }
 
 func (r *route) hasChores() bool { return r.Check != nil || r.Cancel != nil }
 
+// touches reports whether the gateway reads or sets anything in an outer field of a request's body.
+func (r *route) touches(field string) bool {
+	isIn := func(p place) bool {
+		outer, _, _ := strings.Cut(p.name, ".")
+		return p.source == rules.FromBody && outer == field
+	}
+	return slices.ContainsFunc(r.reads, func(ref rules.Part) bool { return isIn(place{ref.Source, ref.Path}) }) ||
+		slices.ContainsFunc(r.api.credentials, func(c placed) bool { return isIn(c.place) }) || r.Token != nil && isIn(*r.Token)
+}
+
 func (r *route) isActingGet() bool {
 	isRead := func(p pattern) bool { return p.method == http.MethodGet || p.method == http.MethodHead }
 	return isRead(r.pattern) || r.Cancel != nil && isRead(r.Cancel.pattern)

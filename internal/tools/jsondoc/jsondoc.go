@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/segmentio/encoding/json"
 )
@@ -129,29 +127,6 @@ func ParseObject(data []byte) (args Object, err error) {
 		return nil, fmt.Errorf("the argument %q is given twice", Clip(name))
 	}
 	return args, nil
-}
-
-// ParseStrictly is ParseObject for any value. The document shares data's memory. Its errors quote no value, which may be a secret.
-func ParseStrictly(data []byte) (doc any, _ error) {
-	rest, err := json.Parse(data, &doc, json.UseNumber|json.ZeroCopy)
-	if err != nil || len(rest) > 0 || !utf8.Valid(data) {
-		return nil, errors.New("it is not valid JSON in UTF-8")
-	}
-	if name, repeated := repeatedName(data); repeated {
-		return nil, fmt.Errorf("the field %q is given twice", Clip(name))
-	}
-	return doc, nil
-}
-
-// Equal compares documents by value, so that 300 is 300.0.
-func Equal(a, b any) bool {
-	plain := func(v any) any {
-		if n, ok := v.(json.Number); ok {
-			return json.Number(Scalar(n))
-		}
-		return v
-	}
-	return reflect.DeepEqual(MapLeaves(a, plain), MapLeaves(b, plain))
 }
 
 func repeatedName(data []byte) (string, bool) {
