@@ -63,6 +63,7 @@ type Firm struct {
 	killsWorkers bool
 	others       *client.Client
 	readers      []*client.Client // views of others, one for each node
+	gateways     *gateways        // nil unless the stubs go through some
 	stopWorkers  context.CancelFunc
 	workers      sync.WaitGroup
 
@@ -143,7 +144,7 @@ func (f *Firm) Connect(ctx context.Context, o client.Options) (err error) {
 			return fmt.Errorf("set task %s: %w", f.taskName(number), err)
 		}
 	}
-	return nil
+	return f.startGateways(o)
 }
 
 const budgetName = "trip"
@@ -180,6 +181,7 @@ func (f *Firm) Start() {
 // Close drops the clients.
 func (f *Firm) Close() {
 	f.stopped.Store(true)
+	f.stopGateways()
 	f.fleet.close()
 	if f.others != nil {
 		f.others.Close()
