@@ -21,7 +21,12 @@ def find_pulls(branch):
 
 def config(url, issue, provider):
     tool = {"provider": FORGE.name, "kind": "pull-request", "done": [{"path": "status", "equals": "open"}]}
-    return {"upstream": {"url": url}, "task": name(issue), "tools": {"open_pull": tool}, "providers": {FORGE.name: provider}}
+    return {
+        "upstream": {"url": url},
+        "task": name(issue),
+        "tools": {"open_pull": tool},
+        "providers": {FORGE.name: provider},
+    }
 
 
 def main():
@@ -35,8 +40,13 @@ def main():
     plain = Host(config(url, "issue-1", provider)).call("open_pull", branch="agent/issue-1", title="Plain")
     control(plain.shows("Plain"), f"a plain pull request gave {plain}")
     lost = Host(config(url, "issue-2", provider)).insist("open_pull", branch="agent/issue-2", title="Lost")
-    finding = f"--check said {why.split('json: ')[-1]!r}; the forge has {FORGE.ever()}; the third try got {lost.text[:150]!r}"
-    verdict(lost.shows("Lost") and FORGE.ever() == ["Plain", "Lost"], f"{finding}; listed: {name('issue-2') in cli('claims')[1]}")
+    finding = (
+        f"--check said {why.split('json: ')[-1]!r}; the forge has {FORGE.ever()}; the third try got {lost.text[:150]!r}"
+    )
+    verdict(
+        lost.shows("Lost") and FORGE.ever() == ["Plain", "Lost"],
+        f"{finding}; listed: {name('issue-2') in cli('claims')[1]}",
+    )
 
 
 play(main)

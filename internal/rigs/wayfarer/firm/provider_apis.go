@@ -15,14 +15,14 @@ import (
 
 // booking is the body of a stub's request. Its provider reads only Order, and the gateway only the rest.
 type booking struct {
-	Trip   string     `json:"trip"`
-	Step   string     `json:"step"`
-	Item   int64      `json:"item,omitempty"`
-	From   string     `json:"from,omitempty"`
-	Until  string     `json:"until,omitempty"`
-	Amount int64      `json:"amount"`
-	ID     audit.Step `json:"id"`
-	Order  []byte     `json:"order"`
+	Trip   string                              `json:"trip"`
+	Step   string                              `json:"step"`
+	Item   int64                               `json:"item,omitempty"`
+	From   string                              `json:"from,omitempty"`
+	Until  string                              `json:"until,omitempty"`
+	Amount int64                               `json:"amount"`
+	ID     struct{ Trip, Agent, Index uint32 } `json:"id"`
+	Order  []byte                              `json:"order"`
 }
 
 type confirmation struct {
