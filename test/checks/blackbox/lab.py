@@ -45,6 +45,13 @@ def product():
         yield Path(folder, "intentledger")
 
 
+def built(binary, name, *sources):
+    """The program of that name beside the product. It is built unless it is there."""
+    if not (program := binary.with_name(name)).exists():
+        subprocess.run(["go", "build", "-o", program, *sources], check=True)
+    return program
+
+
 class Keyed(Api):
     """A client of a secured cluster."""
 
@@ -153,6 +160,8 @@ class Links:
 class Lab(Fleet):
     """One node for each letter of `racks`. `disk_mb` gives each a tmpfs of its own, which needs root."""
 
+    links_of = Links
+
     def __init__(self, binary, racks="abc", flags=(), links=False, certs=False, disk_mb=0):
         Cluster.__init__(self, binary)
         self.processes, self.ports, self.mounts = {}, socket.socket(), []
@@ -161,7 +170,7 @@ class Lab(Fleet):
             self.base = harness.free_ports()
             with contextlib.suppress(OSError):
                 self.ports.bind(("127.0.0.1", self.base))
-        self.links = Links(self.base) if links else None
+        self.links = self.links_of(self.base) if links else None
         self.flags, self.disk_mb, self.certs, self.made, self.everyone = list(flags), disk_mb, None, 0, []
         if certs:
             self.certs = self.folder / "certs"

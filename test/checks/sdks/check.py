@@ -1,9 +1,8 @@
-"""check.py RECORD judges the hub's record, and then doctored copies of it. check.py RECORD TASK prints a task's events."""
+"""Judges the hub's record, and then doctored copies of it."""
 
 import collections
 import gc
 import json
-import sys
 
 import contests
 import doctor
@@ -71,7 +70,3 @@ def show(path, name):
     for e in sorted((e for events in load(path)[0][name].values() for e in events), key=lambda e: e.get("t", 1e99)):
         history = e.pop("hist", ())
         print(json.dumps(e), *(" ".join(row) for row in history), sep="\n")
-
-
-if __name__ == "__main__":
-    sys.exit(main(sys.argv[1]) if len(sys.argv) == 2 else show(*sys.argv[1:]))

@@ -7,7 +7,7 @@ import sys
 import threading
 from pathlib import Path
 
-from plain import lab
+import lab
 
 WORKERS = Path(__file__).resolve().parent / "workers"
 # A role and its agents. Chaos and chore workers are killed and frozen. Chore and steady workers serve the providers.

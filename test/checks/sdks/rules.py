@@ -2,6 +2,7 @@
 The ledger's label excuses nothing: each condition is looked up in the workers' requests, the providers' books and the task's history."""
 
 import collections as co
+import math
 
 INF = float("inf")
 Event = co.namedtuple("Event", "at kind cause step epoch token state outcome")
@@ -238,10 +239,10 @@ class Trip:
         given_up = any(o["op"] == "cancel" and o["token"] == t and not o["err"] for o in self.events["op"])
         if not asked or given_up or self.refilled(t) or (self.closure or {}).get("cancel"):
             return "LOST without cause"
-        if self.succeeded(t):
-            return "LOST, but its successor was committed"
         if self.finished(h.step) and any(self.failed_at_the_provider(o, t) for o in asked):
             return None
+        if self.succeeded(t):
+            return "LOST, but its successor was committed"
         if self.closure and not self.finished(h.step) and not self.refused_rightly(h.step):
             return None if self.handed_out_before_the_close(t) else "a keeping close cut a replacement in half"
         return None if self.refused_rightly(h.step) else "cancelled for a replacement that was never made"
@@ -274,7 +275,8 @@ class Trip:
             for h in self.history
             if h.state == "COMPENSATED" and h.token in self.gone and self.req[h.token]["kind"] != "payment"
         ]
-        due = self.req[t]["kind"] == "payment" and any(granted[h.token] < granted[t] < h.at for h in went)
+        since = granted.get(t, math.inf)
+        due = self.req[t]["kind"] == "payment" and any(granted.get(h.token, math.inf) < since < h.at for h in went)
         return None if due else "UNFOUNDED without cause"
 
     def misleads(self, t):

@@ -5,7 +5,7 @@ Right: either the other step is refused, or the old room is never cancelled. In 
 import sys
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "core" / "lib"))
+sys.path += [str(Path(__file__).resolve().parents[2] / "checks" / folder) for folder in ("blackbox", "trips")]
 from plain import CONTROL, encoded, gist, intent, main
 
 

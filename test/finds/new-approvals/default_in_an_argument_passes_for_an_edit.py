@@ -6,10 +6,22 @@ Right: nothing is paid. In the control the field's default is fixed."""
 
 from datetime import datetime
 
-from kit import CONTROL, JOB, agent, answer, il, in_each, main, outcome, protect, pydantic_agent, thread, worker
+from kit import (
+    CONTROL,
+    JOB,
+    agent,
+    answer,
+    il,
+    in_each,
+    main,
+    outcome,
+    run_graph,
+    protect,
+    pydantic_agent,
+    thread,
+    worker,
+)
 from pydantic import BaseModel, Field
-
-from intentledger.langgraph import run_graph
 
 
 class Order(BaseModel):
@@ -33,9 +45,9 @@ def approve(rig, framework):
         run(paused, True)
     else:
         graph, config = agent(*parts), thread()
-        outcome(run_graph, ledger, graph, JOB, config, task=framework, step="pay")
+        outcome(run_graph, ledger, graph, JOB, config, task=framework, step="pay", requires=[])
         quote = 900
-        outcome(run_graph, ledger, graph, answer("approve"), config, task=framework, step="pay")
+        outcome(run_graph, ledger, graph, answer("approve"), config, task=framework, step="pay", requires=[])
     if paid := rig.shop.paid("trip") - before:
         return f"a yes to 300 has paid {paid}"
 

@@ -4,10 +4,8 @@ It is resumed from its checkpoint. Nobody else touches the trip.
 
 Right: it pays. The control has no failure."""
 
-from kit import CONTROL, ROOM, chain, main, outcome, thread, tool, worker
+from kit import CONTROL, ROOM, chain, main, outcome, run_graph, thread, tool, worker
 from langgraph.types import Command, interrupt
-
-from intentledger.langgraph import run_graph
 
 
 def scenario(rig):
@@ -21,7 +19,7 @@ def scenario(rig):
 
     graph = chain(lambda _: interrupt("Book and pay 300?"), lambda _: book(300), pay)
     for given in {"cents": 300}, Command(resume=True), None, None, Command(resume=True):
-        outcome(run_graph, ledger, graph, given, config, task="trip", step="trip")
+        outcome(run_graph, ledger, graph, given, config, task="trip", step="trip", requires=[])
     if (paid := rig.shop.paid("trip")) != 300:
         return f"the room is booked, {paid} is paid, and {len(rig.listed('trip'))} claims are listed"
 

@@ -125,7 +125,7 @@ def pydantic_agent(tools, asks, choose, task="trip"):
     made = ai.Agent(FunctionModel(respond), tools=tools, output_type=[str, ai.DeferredToolRequests])
 
     async def run(paused=None, yes=True):
-        options = {"task": task, "step": "agent"}
+        options = {"task": task, "step": "agent", "requires": []}
         if paused:
             approvals = {call.tool_call_id: yes for call in paused.native.output.approvals}
             options["message_history"] = paused.native.all_messages()
@@ -134,3 +134,14 @@ def pydantic_agent(tools, asks, choose, task="trip"):
             return await run_agent(ledger, made, None if paused else "Please see to it.", **options)
 
     return lambda *args: outcome(asyncio.run, run(*args))
+
+
+def run_graph(ledger, graph, given, config, **options):
+    """As the adapter's, but an answer is given to the question that the thread has open."""
+    from langgraph.types import Command
+
+    from intentledger import langgraph
+
+    if isinstance(given, Command) and (questions := graph.get_state(config).interrupts):
+        given = Command(resume={questions[0].id: given.resume})
+    return langgraph.run_graph(ledger, graph, given, config, **options)

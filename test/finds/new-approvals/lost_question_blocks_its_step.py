@@ -4,9 +4,7 @@ The retry takes the train, which needs no approval.
 
 Right: the step finishes. In the control the first run is left out."""
 
-from kit import CONTROL, JOB, agent, il, main, outcome, thread, tool, worker
-
-from intentledger.langgraph import run_graph
+from kit import CONTROL, JOB, agent, il, main, outcome, run_graph, thread, tool, worker
 
 
 def scenario(rig):
@@ -15,7 +13,7 @@ def scenario(rig):
 
     def run(choice):
         graph = agent(tools, ["flight"], lambda answers: [] if answers else [(choice, {"cents": 200})])
-        return outcome(run_graph, ledger, graph, JOB, thread(), task="trip", step="travel")
+        return outcome(run_graph, ledger, graph, JOB, thread(), task="trip", step="travel", requires=[])
 
     if not CONTROL:
         run("flight")

@@ -4,9 +4,7 @@ The model asks again when it is told to, and words its note anew. The amount nev
 
 Right: a first or second yes pays. In the control the note is always the same."""
 
-from kit import CONTROL, JOB, PAYMENT, agent, answer, main, outcome, thread, tool, worker
-
-from intentledger.langgraph import run_graph
+from kit import CONTROL, JOB, PAYMENT, agent, answer, main, outcome, run_graph, thread, tool, worker
 
 
 def scenario(rig):

@@ -6,7 +6,7 @@ Right: that cancellation is told 220. In the control the two events come in orde
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "core" / "lib"))
+sys.path += [str(Path(__file__).resolve().parents[2] / "checks" / folder) for folder in ("blackbox", "trips")]
 from plain import CONTROL, encoded
 from story import PAY, main
 

@@ -6,7 +6,7 @@ Right: the capture is granted 200, as a charge would be. In the control the hold
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "core" / "lib"))
+sys.path += [str(Path(__file__).resolve().parents[2] / "checks" / folder) for folder in ("blackbox", "trips")]
 from plain import CONTROL
 from story import FLIGHT, FOR_ROOMS, PAY, ROOM, main
 

@@ -63,7 +63,15 @@ async def post(path, **body):
 
 
 async def record(kind, /, **event):
-    await post("/ev", k=kind, w=NAME, **event)
+    """A fence cancels async work, but the event is recorded first."""
+    if not ASYNC:
+        return await post("/ev", k=kind, w=NAME, **event)
+    posting = asyncio.ensure_future(post("/ev", k=kind, w=NAME, **event))
+    try:
+        await asyncio.shield(posting)
+    except asyncio.CancelledError:
+        await posting
+        raise
 
 
 async def hazard(where, odds=0.004, kills=0.002, longest=11):
@@ -146,8 +154,8 @@ class Try:
         self.options = dict(takeover=job["takeover"], rank=job["rank"], patience=25, deadline=60)
 
     async def op(self, name, request, show=lambda value: value, **args):
-        await record("inv", id=(number := f"{NAME}.{next(ids)}"), op=name, **self.names, **args)
         try:
+            await record("inv", id=(number := f"{NAME}.{next(ids)}"), op=name, **self.names, **args)
             value = await got(request())
         except BaseException as error:
             await record("ret", id=number, **failure(error))
