@@ -288,8 +288,10 @@ class Faults:
         """A leader answers writes that its drive never gets. Then all lose power, and a node that has them stays away."""
         self.await_whole()
         stalled.drive.order("hang")
-        self.linger(0.2, 0.9)
-        self.cluster.cut_power(stalled, absent, *others)
+        self.linger(0, 0.5)
+        with self.severed([(stalled, other) for other in others], lab.HOLD):  # From here on, one drive gets its writes.
+            self.linger(0, 0.4)
+            self.cluster.cut_power(stalled, absent, *others)
         self.cluster.start(stalled, *others)
         self.serve_without(absent)
 

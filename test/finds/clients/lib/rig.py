@@ -1,6 +1,7 @@
 """Three real nodes, a shop, workers as processes, and the verdict. The README names the variables that it reads."""
 
 import contextlib
+import fcntl
 import hashlib
 import itertools
 import json
@@ -152,10 +153,12 @@ class Rig:
         app = self.cluster.folder / "ts"
         if not app.exists():
             sdk = CACHE / f"ts-sdk-{_fingerprint(ROOT / 'sdk/typescript/src')}"
-            if not (sdk / "dist/index.js").exists():
-                built = shutil.ignore_patterns("node_modules", "dist", "build")
-                shutil.copytree(ROOT / "sdk/typescript", sdk, ignore=built, dirs_exist_ok=True)
-                _build(sdk, "npm", "ci", "--include=dev", "--no-audit", "--no-fund", "--loglevel=error")
+            with open(f"{sdk}.lock", "w") as lock:  # Scripts that run together share the build.
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                if not (sdk / "dist/index.js").exists():
+                    built = shutil.ignore_patterns("node_modules", "dist", "build")
+                    shutil.copytree(ROOT / "sdk/typescript", sdk, ignore=built, dirs_exist_ok=True)
+                    _build(sdk, "npm", "ci", "--include=dev", "--no-audit", "--no-fund", "--loglevel=error")
             shutil.copytree(LIB / "ts", app)
             (app / "node_modules").mkdir()
             (app / "node_modules/intentledger").symlink_to(sdk)
