@@ -50,7 +50,7 @@ func (d *Disk) Compact() {
 	d.Log.Compact(func(group uint32) uint64 { return d.dispensable[group] })
 }
 
-// write runs on the log's lane.
+// write runs on the log's lane, or in its place.
 func (d *Disk) write(w *storage.Write, starter *User) error {
 	if err := w.Run(); err != nil {
 		return err
@@ -121,7 +121,16 @@ func (u *User) WriteLog() {
 	}
 	u.writing.Store(true)
 	w, began := u.Log.Seal(), u.clock.Now
-	u.env.Run(loop.LogLane, func() error { return u.write(w, u) }, func() { u.times.add(u.clock.Now - began) })
+	work, done := func() error { return u.write(w, u) }, func() { u.times.add(u.clock.Now - began) }
+	if env, ok := u.env.(QuickEnv); !ok || !env.RunQuickly(w, work, done) {
+		u.env.Run(loop.LogLane, work, done)
+	}
+}
+
+// A QuickEnv is a loop.Env that can do without the log's lane for some writes.
+type QuickEnv interface {
+	// RunQuickly is Run for work that runs w. It has done nothing if it is false.
+	RunQuickly(w *storage.Write, work func() error, done func()) bool
 }
 
 // Work runs work on the state's lane, and then done on the loop.

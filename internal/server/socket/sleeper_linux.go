@@ -31,7 +31,7 @@ type Sleeper struct {
 	poller       syscall.RawConn
 	woken        func(uintptr) bool
 	alarmAt      time.Time      // Zero once it has rung.
-	armed        map[int32]bool // By a set's epoll. It reports once, and must then be armed again.
+	armed        map[int32]bool // By a set's epoll, or the bell. Each reports once, and must then be armed again.
 }
 
 // NewSleeper returns a sleeper, which must be closed.
@@ -68,8 +68,9 @@ func (s *Sleeper) Sleep(d time.Duration, hasWork func() bool, sets ...*Set) {
 		return
 	}
 	for _, set := range sets {
-		s.arm(set)
+		s.arm(set.epoll)
 	}
+	s.arm(s.bell)
 	if at := time.Now().Add(d); s.alarmAt.IsZero() || s.alarmAt.Sub(at) > alarmSlack {
 		s.alarmAt = at
 		_ = unix.TimerfdSettime(s.alarm, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
@@ -103,14 +104,17 @@ func (s *Sleeper) useBell(call uintptr) {
 	_, _, _ = unix.RawSyscall(call, uintptr(s.bell), uintptr(unsafe.Pointer(&rings)), unsafe.Sizeof(rings))
 }
 
+// Bell is an eventfd. Whoever adds to it ends a sleep or a nap, or else the next one.
+func (s *Sleeper) Bell() int { return s.bell }
+
 // arm can fail only for want of memory. The set is then read when the alarm rings.
-func (s *Sleeper) arm(set *Set) {
-	fd, op := int32(set.epoll), unix.EPOLL_CTL_ADD
+func (s *Sleeper) arm(file int) {
+	fd, op := int32(file), unix.EPOLL_CTL_ADD
 	armed, known := s.armed[fd]
 	if known {
 		op = unix.EPOLL_CTL_MOD
 	}
-	if !armed && unix.EpollCtl(s.epoll, op, set.epoll, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: fd}) == nil {
+	if !armed && unix.EpollCtl(s.epoll, op, file, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: fd}) == nil {
 		s.armed[fd] = true
 	}
 }
@@ -123,6 +127,9 @@ func (s *Sleeper) takeEvents(uintptr) (some bool) {
 			s.alarmAt = time.Time{}
 		} else {
 			s.armed[e.Fd] = false
+		}
+		if int(e.Fd) == s.bell {
+			s.useBell(unix.SYS_READ)
 		}
 	}
 	return len(events) > 0

@@ -79,6 +79,8 @@ func (s *Sleeper) Wake() {
 	}
 }
 
+func (s *Sleeper) Bell() int { return -1 }
+
 func (s *Sleeper) Close() {}
 
 // HungUp cannot tell here.

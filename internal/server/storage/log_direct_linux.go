@@ -11,13 +11,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"intentledger/internal/server/aio"
 )
 
 // Every write waits for the log's sync. Through the page cache the kernel copies the frame, marks its pages and
 // finds them again. A direct write takes half the CPU. In return an entry that is read back comes from the disk.
 // journal/direct-log.md has the measurements.
 //
-// A sync follows each write all the same. O_DSYNC could not take its place: a FUSE file system may honour fsync and ignore that flag.
+// A sync follows each write all the same. O_DSYNC takes its place only where aio.Suits: FUSE may honour fsync and ignore that flag.
 const (
 	// mostDirectBytes bounds the aligned copy of a frame. A larger one goes through the page cache.
 	mostDirectBytes = maxIdleBuffer
@@ -48,7 +50,7 @@ func (fs *directFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, o
 	if err != nil && !refusesDirect(err) {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &directFile{File: file, fs: fs, direct: direct}, nil
+	return &directFile{File: file, fs: fs, direct: direct, suitsAIO: direct != nil && aio.Suits(direct.Fd())}, nil
 }
 
 // refusesDirect is true of a file system that has no direct writes, or that needs larger blocks for them.
@@ -56,8 +58,9 @@ func refusesDirect(err error) bool { return errors.Is(err, unix.EINVAL) }
 
 type directFile struct {
 	vfs.File
-	fs     *directFS
-	direct *os.File // Nil if the file system refuses it.
+	fs       *directFS
+	direct   *os.File // Nil if the file system refuses it.
+	suitsAIO bool
 
 	readAheadAt atomic.Uint64 // A bit for each stretch that has had a read. A segment of the usual size has 64.
 }
@@ -81,23 +84,49 @@ func (f *directFile) WriteAt(b []byte, offset int64) (int, error) {
 	return f.File.WriteAt(b, offset)
 }
 
-// writeDirectly writes whole pages, so it repeats what the first of them holds before the offset.
 func (f *directFile) writeDirectly(b []byte, offset int64) error {
+	if err := f.lay(b, offset); err != nil {
+		return err
+	}
+	_, err := f.direct.WriteAt(f.fs.pages, f.fs.offset)
+	if err != nil {
+		f.fs.file = nil
+	}
+	return err
+}
+
+// continues reports whether the last direct write ended in the page of an offset, or just before it.
+func (f *directFile) continues(offset int64) bool {
+	return f.fs.file == f && f.fs.offset <= offset && offset <= f.fs.offset+int64(len(f.fs.pages))
+}
+
+// lay makes the pages of a write. They are whole, so it repeats what the first of them holds before the offset.
+func (f *directFile) lay(b []byte, offset int64) error {
 	fs, start := f.fs, offset-offset%pageSize
-	last, lastFile := fs.pages, fs.file
+	last, continues := fs.pages, f.continues(offset)
 	fs.pages, fs.file = alignedBytes(last, int(offset-start)+len(b)), nil
 	before := fs.pages[:offset-start]
-	if lastFile == f && fs.offset <= start && start < fs.offset+int64(len(last)) {
+	if continues {
 		copy(before, last[start-fs.offset:])
 	} else if err := f.readOrZero(before, start); err != nil {
 		return err
 	}
 	copy(fs.pages[len(before):], b)
-	if _, err := f.direct.WriteAt(fs.pages, start); err != nil {
-		return err
-	}
 	fs.file, fs.offset = f, start
 	return nil
+}
+
+// pagesAfterLastWrite returns a way to lay out the write at an offset, or nil if the kernel cannot be left to
+// make it. The write must follow, in one way or the other.
+func pagesAfterLastWrite(file File, offset int64) func(b []byte) aio.Write {
+	f := directOf(file)
+	if f == nil || !f.suitsAIO || !f.continues(offset) {
+		return nil
+	}
+	return func(b []byte) aio.Write {
+		_ = f.lay(b, offset) // It has nothing to read.
+		return aio.Write{File: f.direct.Fd(), Pages: f.fs.pages, Offset: f.fs.offset}
+	}
 }
 
 // readOrZero gives zeros beyond the end of the file, as a write there would leave.
@@ -157,14 +186,22 @@ func (f *directFile) Close() error {
 // dropCached makes the next reads of a segment come from the disk. Other readers share
 // the file, so its reads cannot bypass the cache as the state's do.
 func dropCached(file File) {
-	onDisk, _ := file.(realFile)
-	if zeroing, isReal := onDisk.File.(*zeroingFile); isReal {
-		inner := zeroing.File
-		if patient, isPatient := inner.(*patientFile); isPatient {
-			inner = patient.File
-		}
-		if direct, isDirect := inner.(*directFile); isDirect {
-			direct.advise(0, 0, unix.FADV_DONTNEED)
-		}
+	if direct := directOf(file); direct != nil {
+		direct.advise(0, 0, unix.FADV_DONTNEED)
 	}
+}
+
+// directOf returns nil for a file that is not a real one.
+func directOf(file File) *directFile {
+	onDisk, _ := file.(realFile)
+	zeroing, isReal := onDisk.File.(*zeroingFile)
+	if !isReal {
+		return nil
+	}
+	inner := zeroing.File
+	if patient, isPatient := inner.(*patientFile); isPatient {
+		inner = patient.File
+	}
+	direct, _ := inner.(*directFile)
+	return direct
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"intentledger/internal/server/aio"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	growth = 256 << 10
 	// maxSpares bounds the files that wait to be recycled. Each Write removes one of any more.
 	maxSpares = 4
+	// A loop copies an ordinary write twice, and sums it. Beyond this size that is worth the hand-over to the lane.
+	mostOrdinaryBytes = 64 << 10
 
 	segmentSuffix = ".log"
 	spareSuffix   = ".spare"
@@ -52,6 +56,8 @@ type Write struct {
 	touched   []*GroupLog
 	dropped   []*segment
 	maxSpares int
+	sum       uint64 // Of the frame, once it is finished.
+	landed    bool   // See Ordinary.
 
 	eraseThrough  uint32 // The files of segments up to this one must not be recycled.
 	removesFile   bool   // It removes one such file.
@@ -70,6 +76,32 @@ func (w *Write) Run() error {
 	return wr.err
 }
 
+// Ordinary finishes the frame and returns its pages, if they are all that the disk must be given, and the kernel can
+// write them by itself. The caller may then have it do so, and call Landed. Run must follow in any case.
+// This never waits for the disk, and neither does a Run after Landed.
+func (w *Write) Ordinary() (pages aio.Write, ok bool) {
+	wr, end := w.writer, w.offset+int64(len(w.blocks))
+	padding := -end & (pageSize - 1)
+	changesFiles := end+padding > wr.fileSize || len(w.dropped) > 0 || w.removesFile || len(wr.spares) > w.maxSpares
+	if wr.err != nil || wr.lasting != nil || wr.written != w.segment || changesFiles || len(w.blocks) > mostOrdinaryBytes {
+		return aio.Write{}, false
+	}
+	lay := pagesAfterLastWrite(w.segment.file, w.offset)
+	if lay == nil {
+		return aio.Write{}, false
+	}
+	wr.finish(w, wr.witness)
+	return lay(append(w.blocks, zeros[:padding]...)), true
+}
+
+// Landed says that the pages of Ordinary are durable, or why nothing is known about them.
+func (w *Write) Landed(err error) {
+	w.landed = true
+	if err != nil {
+		w.writer.err = fmt.Errorf("write log segment %s: %w", segmentName(w.segment.number), err)
+	}
+}
+
 // writer is the part of the log that belongs to the lane.
 type writer struct {
 	dir          Dir
@@ -84,34 +116,42 @@ type writer struct {
 	lastAt   location // where it began,
 	end      int64    // where it ended,
 	sum      uint64   // and its sum.
+	written  *segment // The same, but nil until the first write after Open.
 	fileSize int64
 	spares   []uint32 // By the number of the segment that each was.
 	unwanted []uint32 // Spares that wait to be removed.
 	err      error
 }
 
-func (wr *writer) write(w *Write, witness *Witness) error {
+// finish may be repeated.
+func (wr *writer) finish(w *Write, witness *Witness) {
 	frame := w.blocks[:w.frameSize]
 	for _, e := range w.entries {
 		e.putInto(frame)
 	}
-	sum := finishFrame(frame, frameHeader{salt: w.segment.salt, offset: uint32(w.offset), prev: wr.sum})
+	w.sum = finishFrame(frame, frameHeader{salt: w.segment.salt, offset: uint32(w.offset), prev: wr.sum})
 	finishOutline(w.blocks[w.frameSize:], frame)
 	wr.lasting.prepare()
-	witness.expect(sum)
+	witness.expect(w.sum)
 	wr.afterWitness()
+}
+
+func (wr *writer) write(w *Write, witness *Witness) error {
 	end := w.offset + int64(len(w.blocks))
 	wr.withdrawSpares(w.eraseThrough)
-	put := wr.put
-	if w.offset == 0 {
-		put = wr.roll
+	if !w.landed {
+		wr.finish(w, witness)
+		put := wr.put
+		if w.offset == 0 {
+			put = wr.roll
+		}
+		if err := put(w); err != nil {
+			return err
+		}
 	}
-	if err := put(w); err != nil {
-		return err
-	}
-	witness.confirm(sum)
+	witness.confirm(w.sum)
 	wr.afterWitness()
-	wr.segment, wr.end, wr.sum = w.segment, end, sum
+	wr.segment, wr.written, wr.end, wr.sum = w.segment, w.segment, end, w.sum
 	wr.lastAt = location{segment: w.segment.number, offset: uint32(w.offset)}
 	if err := wr.lasting.advance(wr.stamp()); err != nil {
 		return err
