@@ -154,6 +154,18 @@ func TestOnlyAWitnessOrEveryPeerLetsAPodBackIn(t *testing.T) {
 	r.awaitStatus("a restarted container to serve", func(s *v1.StatusResponse) bool { return s.Serving })
 }
 
+func TestAPodWithAWitnessVolumeServesBesideANodeThatIsDown(t *testing.T) {
+	t.Parallel()
+	const withWitness = "--set=witness.className=local-ssd"
+	if claims := render(t, withWitness)["StatefulSet"].Spec.Claims; len(claims) != 2 || claims[1].Metadata.Name != "witness" {
+		t.Fatalf("each pod claims %v", claims)
+	}
+	r := newRelease(t, withWitness)
+	r.create()
+	check(t, r.pods[2].Kill(), r.pods[1].replace())
+	r.awaitStatus("the replaced pod to serve", func(s *v1.StatusResponse) bool { return s.Serving && count(s, "leader", "follower") == 2 })
+}
+
 // The pod serves clients, since its replicas of the other partitions have a majority. But some wait for the node that is down.
 func TestAPodIsUnreadyUntilAllItsReplicasAreWhole(t *testing.T) {
 	t.Parallel()

@@ -41,7 +41,8 @@ type manifest struct {
 	Metadata struct{ Name string }
 	Spec     struct {
 		Replicas    int
-		ServiceName string `yaml:"serviceName"`
+		ServiceName string                                     `yaml:"serviceName"`
+		Claims      []struct{ Metadata struct{ Name string } } `yaml:"volumeClaimTemplates"`
 		Template    struct {
 			Spec struct {
 				Spread     []spread `yaml:"topologySpreadConstraints"`
@@ -143,7 +144,7 @@ func install(t *testing.T, set manifest, authority string) (pods []*pod) {
 		root := t.TempDir()
 		onLoopback := append([]string{"--listen=:7400", "--listen=" + p.Addr}, dns...)
 		for _, mount := range p.Mounts {
-			onLoopback = append(onLoopback, mount.Path, filepath.Join(root, mount.Name))
+			onLoopback = append(onLoopback, mount.Path, folderOf(t, mount.Name, root))
 		}
 		p.expand(t, strings.NewReplacer(onLoopback...))
 		p.LogFile = filepath.Join(root, "log")
@@ -157,6 +158,16 @@ func install(t *testing.T, set manifest, authority string) (pods []*pod) {
 		})
 	}
 	return pods
+}
+
+// folderOf puts a witness in memory, since a node refuses one on its data's file system.
+func folderOf(t *testing.T, volume, root string) string {
+	if volume != "witness" {
+		return filepath.Join(root, volume)
+	}
+	dir := must(os.MkdirTemp("/dev/shm", volume))
+	t.Cleanup(func() { check(t, os.RemoveAll(dir)) })
+	return dir
 }
 
 // expand works out the pod's environment and command line, as a kubelet would.

@@ -25,6 +25,13 @@ storage:
   size: 20Gi
   className: "" # The cluster's default. It should bind with WaitForFirstConsumer.
 
+# A second, small volume for each node. With it, a pod that is replaced while another node is down rejoins at once.
+# It is off because it adds a sync to each write, and is safe only on a class that no snapshot or backup restores.
+# Name such a class, and a fast one, if you have one. See docs/deployment.md and journal/lasting-witness.md.
+witness:
+  className: ""
+  size: 1Gi
+
 # A node opens its port once it has loaded its data, and is restarted if that takes longer than this.
 loadSeconds: 3600
 

@@ -78,6 +78,9 @@ spec:
             {{- if .Values.regions }}
             - --site=$(REGION)
             {{- end }}
+            {{- if .Values.witness.className }}
+            - --witness=/var/lib/witness
+            {{- end }}
             - --log-format=json
             {{- range .Values.extraArgs }}
             - {{ quote . }}
@@ -129,6 +132,9 @@ spec:
           # on another machine, where it would be out of date.
           volumeMounts:
             - { name: data, mountPath: /var/lib/intentledger }
+            {{- if .Values.witness.className }}
+            - { name: witness, mountPath: /var/lib/witness }
+            {{- end }}
             - { name: certs, mountPath: /etc/intentledger, readOnly: true }
       volumes:
         # A folder for each pod. With one certificate for all, a stale DNS answer could pass one node off as another.
@@ -156,3 +162,13 @@ spec:
         {{- end }}
         resources:
           requests: { storage: {{ quote .Values.storage.size }} }
+    {{- with .Values.witness.className }}
+    - metadata:
+        name: witness
+        labels: { velero.io/exclude-from-backup: "true" }
+      spec:
+        accessModes: [ReadWriteOnce]
+        storageClassName: {{ quote . }}
+        resources:
+          requests: { storage: {{ quote $.Values.witness.size }} }
+    {{- end }}
