@@ -9,6 +9,9 @@ const (
 
 	// A line counts once its first has waited this long. A shorter one endangers no lease.
 	longWait = 100 * time.Millisecond
+	// Up to this wait, a line is served in order and nobody gives it up. So it holds no worker for longer than its
+	// first, however long it has stood, as at a node that is starved of CPU.
+	orderlyWait = time.Second
 	// Word of a line holds for this long, which outlasts a client's pause between two dials, and a node's between two gossips.
 	wordHoldsFor = 2 * time.Second
 )
@@ -21,7 +24,7 @@ type Lines struct {
 	own, told, rumoured word
 }
 
-// A word says for how long a line had stood.
+// A word says for how long a line may have held a worker up.
 type word struct{ stood, until time.Duration }
 
 func (w word) at(now time.Duration) time.Duration {
@@ -45,7 +48,10 @@ func (l *Lines) Watch(now, waited time.Duration) {
 	if l.own.at(now) == 0 {
 		l.ownSince = now - waited
 	}
-	l.own.take(now, min(now-l.ownSince, LongestLineOverrun))
+	if max(waited, l.own.at(now)) >= orderlyWait {
+		waited = now - l.ownSince
+	}
+	l.own.take(now, min(waited, LongestLineOverrun))
 }
 
 // Hear takes the Own and Told of another node's news.
@@ -56,9 +62,9 @@ func (l *Lines) Hear(now, own, told time.Duration) {
 
 // LineNews is all zero unless clients have lately waited in line.
 type LineNews struct {
-	// Own is how long this node's line has stood. Told is the longest that another node has said of its own.
+	// Own is how long this node's line may have held a worker up. Told is the longest that another node has said of its own.
 	Own, Told time.Duration
-	// Overrun is how far a lease may run past its end. It is twice the time that any line has stood, since the
+	// Overrun is how far a lease may run past its end. It is twice the longest such time, since the
 	// word is a little old, and a worker that has connected has yet to renew.
 	Overrun time.Duration
 }
