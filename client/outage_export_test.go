@@ -1,13 +1,18 @@
 package client
 
 // JamTurnstile is as if the process's runnable goroutines never had their round.
-func JamTurnstile() (free func()) {
-	for range turnstileWidth {
-		turnstile <- struct{}{}
+func JamTurnstile() (free func()) { return fill(turnstile) }
+
+// FillBacklog is as if a backlog had no end.
+func FillBacklog() (free func()) { return fill(backlog) }
+
+func fill(places chan struct{}) (free func()) {
+	for range cap(places) {
+		places <- struct{}{}
 	}
 	return func() {
-		for range turnstileWidth {
-			<-turnstile
+		for range cap(places) {
+			<-places
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 )
@@ -96,5 +98,32 @@ func TestAFreshStepDoesNotWaitBehindItsProcessesBacklog(t *testing.T) {
 	free()
 	if steps.Wait(); backlog.Load() != old || ahead.Load() > old/2 {
 		t.Errorf("%d of %d said that they were a backlog, and %d went ahead of the fresh step", backlog.Load(), old, ahead.Load())
+	}
+}
+
+// The turnstile is the whole process's, so this is not parallel.
+func TestABeginWhoseAnswerWasLostDoesNotWaitBehindItsProcessesBacklog(t *testing.T) {
+	var copies atomic.Int64
+	landed, lose := make(chan struct{}), make(chan struct{})
+	nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
+		if op.GetBegin() != nil && copies.Add(1) == 1 {
+			close(landed)
+			<-lose
+			return failure(connect.CodeUnavailable, nil)
+		}
+		return granting(op)
+	}, "r0")
+	c := connectTo(t, client.Options{Addrs: addrsOf(nodes)})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	defer client.FillBacklog()()
+	go func() {
+		<-landed
+		free := client.JamTurnstile()
+		close(lose)
+		time.AfterFunc(500*time.Millisecond, free) // By then a fresh job has stepped aside.
+	}()
+	if _, err := c.Do(ctx, &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{Task: "t", Step: "s"}}}); err != nil {
+		t.Error(err)
 	}
 }

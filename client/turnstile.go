@@ -18,6 +18,8 @@ import (
 // A job that has waited for stepAsideAfter steps aside, so that fresh jobs need not wait behind it. Only backlogWidth
 // such jobs stand in the line or await their answers at once. One that has waited for backlogAfter tells the ledger, which
 // answers it when it has time to spare. So a backlog sleeps in the process, and leaves at the ledger's pace.
+//
+// A Begin whose answer was lost never steps aside. Its lease may be running, and cannot be renewed until it has one.
 const (
 	turnstileWidth, backlogWidth = 8, 256
 	stepAsideAfter, backlogAfter = 250 * time.Millisecond, time.Second
@@ -30,11 +32,11 @@ var turnstile, backlog = make(chan struct{}, turnstileWidth), make(chan struct{}
 func opensWork(op *v1.Op) bool { return op.GetBegin() != nil || op.GetSetTask() != nil }
 
 // passTurnstile returns the request to send, and what to call once that is answered or given up. It also returns if ctx ends.
-func passTurnstile(ctx context.Context, op *v1.Op) (_ *v1.Op, answered func()) {
+func passTurnstile(ctx context.Context, op *v1.Op, mayHaveLanded bool) (_ *v1.Op, answered func()) {
 	if !opensWork(op) {
 		return op, func() {}
 	}
-	if !op.IsBacklog() && enterFresh(ctx) {
+	if mayHaveLanded && enter(ctx, turnstile, nil) || !op.IsBacklog() && enterFresh(ctx) {
 		leaveTurnstile()
 		return op, func() {}
 	}

@@ -36,11 +36,25 @@ def test_fresh_jobs_go_ahead_of_those_that_have_waited_for_a_second(monkeypatch)
     assert asyncio.run(scenario())[7:11] == [("old", False), ("old", True), ("fresh", False), ("old", True)]
 
 
+def test_a_begin_whose_answer_was_lost_goes_ahead_of_all_that_wait():
+    async def scenario():
+        turnstile, gone = _Turnstile(), []
+
+        async def job(name):
+            await turnstile.enter(may_have_landed=name == "resent")
+            gone.append(name)
+
+        await asyncio.gather(*(job("new") for _ in range(100)), job("resent"))
+        return gone
+
+    assert asyncio.run(scenario()).index("resent") == 8
+
+
 def test_a_step_waits_for_its_turn_and_its_later_requests_do_not(ledger, task, monkeypatch):
     turns, enter = [], _Turnstile.enter
 
-    async def counted(turnstile):
-        turns.append(await enter(turnstile))
+    async def counted(turnstile, **options):
+        turns.append(await enter(turnstile, **options))
 
     ledger.connect()  # A Begin that waits for a connection takes a second turn.
     monkeypatch.setattr(_Turnstile, "enter", counted)

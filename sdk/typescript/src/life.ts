@@ -172,9 +172,10 @@ export class Life {
         lost++;
         this.bridge.dropLease(this.#lease);
         this.#lease = this.bridge.newLease(() => this.#hearFenced());
-      } else if (answer.code !== "busy" && answer.code !== "unresolved") {
-        throw answer; // With `unresolved`, the step has finished and an effect of it is being cancelled.
+        continue;
       }
+      // With `unresolved`, the step has finished and an effect of it is being cancelled.
+      if (answer.code !== "busy" && answer.code !== "unresolved") throw answer;
       await wait.again(answer);
     }
   }

@@ -5,6 +5,8 @@
 // With none, the attempts that have begun go first, and the other jobs sleep in the order of their arrival.
 //
 // A job that has waited for a second is part of a backlog. Fresh jobs then go ahead of it, but for one in each round.
+//
+// A Begin whose answer was lost goes ahead of both. Its lease may be running, and cannot be renewed until it has one.
 import { setImmediate } from "node:timers";
 import { now } from "./signals.js";
 
@@ -35,12 +37,13 @@ class Line {
 }
 
 let passed = 0;
+const resent = new Line();
 const fresh = new Line();
 const backlog = new Line();
 
 /** Returns nothing if the caller may go at once. The promise says whether it was part of a backlog. */
-export function turnstile(): Promise<boolean> | undefined {
-  if (passed >= WIDTH) return new Promise((go) => fresh.push({ since: now(), go }));
+export function turnstile(mayHaveLanded = false): Promise<boolean> | undefined {
+  if (passed >= WIDTH) return new Promise((go) => (mayHaveLanded ? resent : fresh).push({ since: now(), go }));
   count();
   return undefined;
 }
@@ -54,6 +57,10 @@ function nextRound(): void {
   for (let job = fresh.first; job && job.since < now() - BACKLOG_AFTER_MS; job = fresh.first) {
     fresh.shift();
     backlog.push(job);
+  }
+  while (passed < WIDTH && resent.first) {
+    resent.shift()?.go(false);
+    count();
   }
   while (passed < WIDTH && (fresh.first ?? backlog.first)) {
     const ofBacklog = backlog.first !== undefined && (passed === 0 || !fresh.first);

@@ -34,6 +34,17 @@ test("fresh jobs go ahead of those that have waited for a second", async () => {
   assert.deepEqual(gone.slice(0, 3), ["old true", "fresh false", "old true"]);
 });
 
+test("a Begin whose answer was lost goes ahead of all that wait", async () => {
+  await setImmediate();
+  const gone: string[] = [];
+  const job = async (name: string) => {
+    await turnstile(name === "resent");
+    gone.push(name);
+  };
+  await Promise.all([...Array.from({ length: 100 }, () => job("new")), job("resent")]);
+  assert.equal(gone.indexOf("resent"), 8);
+});
+
 test("a backlog of steps waits for its turns", async () => {
   const down = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1").unref();
   await once(down, "listening");

@@ -32,6 +32,7 @@ async function retry(cluster: Cluster, settings: Settings, op: EncodedOp, signal
   const waitUntil = now() + op.waitMs;
   let last: LedgerError | undefined;
   let piledUp = false;
+  let mayHaveLanded = false;
   while (!signal.aborted) {
     if (last && cluster.crowded && op.method === "pollChores" && op.waitMs > 0) await sleep(Math.random() * POLL_SPREAD_MS, signal);
     const link = cluster.pick(task, Number(elsewhere && !last));
@@ -43,11 +44,11 @@ async function retry(cluster: Cluster, settings: Settings, op: EncodedOp, signal
       continue;
     }
     if (piledUp && op.method === "begin") {
-      await turnstile();
+      await turnstile(mayHaveLanded);
       piledUp = false;
       continue;
     }
-    piledUp = true;
+    piledUp = mayHaveLanded = true;
     // Several nodes in a row are seldom dead. More likely the request takes longer to
     // upload than the silence limit, and would go round them for ever.
     if (failures.links > 1) link.excusedUntil = now() + (settings.silenceMs << Math.min(failures.links - 2, 6));
@@ -71,6 +72,7 @@ async function retry(cluster: Cluster, settings: Settings, op: EncodedOp, signal
       await backoff(failures.unavailable++, signal);
     } else if (code === CODES.resource_exhausted && refusal) {
       last = new LedgerError("overloaded", message);
+      mayHaveLanded = false;
       // Never less than the node asked for. The jitter widens with each refusal, to spread a backlog.
       const asked = Math.max(refusal.retryAfterMs, 10);
       await sleep(asked + Math.random() * Math.min(asked * 2 ** failures.overloaded++, asked * 32, 2_000), signal);

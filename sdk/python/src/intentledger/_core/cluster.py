@@ -138,10 +138,13 @@ class Cluster:
         wait_ms = getattr(request, "wait_ms", 0)
         deadline = start + self.timeout + wait_ms / 1000
         last: errors.LedgerError | None = None
+        may_have_landed = False
         for failures in itertools.count():
             tries = elsewhere and not failures
             link = self.nodes.pick(task, tries)
-            if (link is None or failures) and not (link := await self._link_after_outage(request, task, deadline)):
+            if link is None or failures:
+                link = await self._link_after_outage(request, task, deadline, may_have_landed=may_have_landed)
+            if link is None:
                 break
             answer, served_by = await link.exchange(request, response, size, deadline, failures)
             if isinstance(answer, response):
@@ -149,14 +152,14 @@ class Cluster:
                 if task and served_by is not None:
                     self.nodes.served(task, link, served_by)
                 return answer
-            pause = _backoff(failures)
+            pause, may_have_landed = _backoff(failures), True
             if not isinstance(answer, wire.Error):
                 last = last or link.failure  # A node's own word, such as HELD, says more.
             elif answer.code in _TRANSIENT:
                 last = errors.Unavailable(answer.message)
                 self.nodes.doubt(link, task)
             elif answer.code == _EXHAUSTED and answer.refusal is not None:
-                last = errors.Overloaded(answer.message)
+                last, may_have_landed = errors.Overloaded(answer.message), False
                 # Never sooner than asked. The jitter widens, to spread a backlog.
                 asked = max(answer.refusal.retry_after_ms / 1000, 0.01)
                 pause = asked + random.uniform(0, min(asked * (1 << min(failures, 5)), 2))
@@ -172,12 +175,14 @@ class Cluster:
                 request.wait_ms = max(wait_ms - math.ceil((time.monotonic() - start) * 1000), 0)
         raise self._timed_out(last)
 
-    async def _link_after_outage(self, request: Message[Any], task: str, deadline: float) -> Link | None:
+    async def _link_after_outage(
+        self, request: Message[Any], task: str, deadline: float, *, may_have_landed: bool
+    ) -> Link | None:
         """The Begins that have piled up meanwhile take their turns again."""
         link = await self.nodes.await_link(task, deadline)
         if link is None or not isinstance(request, pb.BeginRequest):
             return link
-        await turnstile.enter()
+        await turnstile.enter(may_have_landed=may_have_landed)
         return await self.nodes.await_link(task, deadline) if time.monotonic() < deadline else None
 
     def _timed_out(self, last: errors.LedgerError | None) -> errors.LedgerError:

@@ -5,6 +5,8 @@ them for longer than a lease, and the retries of the fenced attempts would keep 
 microseconds. With none, the attempts that have begun go first, and the other jobs sleep in the order of their arrival.
 
 A job that has waited for a second is part of a backlog. Fresh jobs then go ahead of it, but for one in each round.
+
+A Begin whose answer was lost goes ahead of both. Its lease may be running, and cannot be renewed until it has one.
 """
 
 import asyncio
@@ -20,17 +22,21 @@ _BACKLOG_AFTER = 1.0
 class _Turnstile(threading.local):
     def __init__(self) -> None:
         self._passed = 0
+        self._resent: deque[asyncio.Future[bool]] = deque()
         self._fresh: deque[tuple[float, asyncio.Future[bool]]] = deque()
         self._backlog: deque[asyncio.Future[bool]] = deque()
 
-    async def enter(self) -> bool:
+    async def enter(self, *, may_have_landed: bool = False) -> bool:
         """Returns whether the job was part of a backlog."""
         loop = asyncio.get_running_loop()
         if self._passed < _WIDTH:
             self._count(loop)
             return False
         turn: asyncio.Future[bool] = loop.create_future()
-        self._fresh.append((now(), turn))
+        if may_have_landed:
+            self._resent.append(turn)
+        else:
+            self._fresh.append((now(), turn))
         return await turn
 
     def _count(self, loop: asyncio.AbstractEventLoop) -> None:
@@ -42,12 +48,17 @@ class _Turnstile(threading.local):
         self._passed, too_old = 0, now() - _BACKLOG_AFTER
         while self._fresh and self._fresh[0][0] < too_old:
             self._backlog.append(self._fresh.popleft()[1])
+        while self._resent and self._passed < _WIDTH:
+            self._let_go(loop, self._resent.popleft(), of_backlog=False)
         while (self._fresh or self._backlog) and self._passed < _WIDTH:
             of_backlog = bool(self._backlog) and not (self._fresh and self._passed)
             turn = self._backlog.popleft() if of_backlog else self._fresh.popleft()[1]
-            if not turn.done():
-                turn.set_result(of_backlog)
-                self._count(loop)
+            self._let_go(loop, turn, of_backlog=of_backlog)
+
+    def _let_go(self, loop: asyncio.AbstractEventLoop, turn: asyncio.Future[bool], *, of_backlog: bool) -> None:
+        if not turn.done():
+            turn.set_result(of_backlog)
+            self._count(loop)
 
 
 turnstile = _Turnstile()
