@@ -220,10 +220,25 @@ func (c *cluster) withLink(l *link) []*link {
 func (c *cluster) linkEnded(l *link) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if l.dismissed.Load() {
+		c.forgetLeaderships(l.node)
+	}
 	l.node.rest(context.Cause(l.ctx))
 	c.live.Store(new(without(c.links(), l)))
 	c.noteEnd(l.node)
 	c.announce()
+}
+
+// forgetLeaderships guesses the next replica for each of a node's. One that sends its clients away has handed
+// over, and would otherwise be dialled again for every partition that this client has not used since.
+func (c *cluster) forgetLeaderships(n *node) {
+	routes := c.table.Load().routes
+	for i := range routes {
+		r := &routes[i]
+		if next := slices.IndexFunc(r.replicas, func(other *node) bool { return other != n }); next >= 0 {
+			r.leader.CompareAndSwap(n, r.replicas[next])
+		}
+	}
 }
 
 func without(links []*link, l *link) []*link {

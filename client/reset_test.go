@@ -55,3 +55,19 @@ func TestAWorkerWhoseStreamTheNodeEndsDialsAnotherFirst(t *testing.T) {
 	servedAt(t, c, "trip")
 	equal(t, "streams to the sick node", home.streams.Load(), 1)
 }
+
+func TestAWorkerDoesNotSoonDialANodeThatSentItAway(t *testing.T) {
+	t.Parallel()
+	nodes := fakeCluster(t, whoAmI, "r0", "r1", "r2")
+	c, sick, task := connectTo(t, client.Options{Silence: time.Minute, Addrs: addrsOf(nodes)}), nodes[0], taskIn(nodes, 0)
+	eventually(t, "it uses the leader", func() bool { return servedAt(t, c, task) == 0 })
+	time.Sleep(time.Second)
+	before := sick.streams.Load()
+	sick.sick.Store(true)
+	servedAt(t, c, task)
+	sick.sick.Store(false)
+	for began := time.Now(); time.Since(began) < time.Second; time.Sleep(time.Millisecond) {
+		servedAt(t, c, task)
+	}
+	equal(t, "streams to the sick node", sick.streams.Load(), before)
+}

@@ -42,6 +42,7 @@ type link struct {
 	near     bool          // its packets are counted as a near link's
 	nearLoss float64       // the share of those that are lost
 	extra    time.Duration // that each then takes
+	stalled  bool          // its data stands in TCP's timeouts, and only signs of life get through
 
 	divertedTo *machine // a double, which gets what is sent over this link
 }
@@ -98,6 +99,10 @@ func (w *world) send(from *process, addr string, e *wire.Envelope) {
 	}
 	switch {
 	case l.cuts > 0:
+	case l.stalled:
+		if signs, _ := transport.Split(e); signs != nil {
+			w.sendTo(from, to, signs)
+		}
 	case l.bytesPerS > 0:
 		w.sendSlowly(from, to, e)
 	default:

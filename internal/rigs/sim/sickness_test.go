@@ -68,6 +68,21 @@ func TestASickNodeHandsOverSendsItsClientsAwayAndReturnsOnTrial(t *testing.T) {
 	}
 }
 
+func TestALossyNodeWhoseHandOversDoNotArriveIsVotedOut(t *testing.T) {
+	t.Parallel()
+	take(t, 1, set(3, 3, 6), func(s scene) {
+		w, sick := writeSteadily(s, 6), pick(s.dice, s.machines...)
+		s.sleep(time.Second)
+		mend := sick.spoilLinks(0.1, 0)
+		s.within(3*time.Second, "it is nearly found sick", func() bool { return s.vitals(sick).HeldUp[peers.Loss].Ratio() > 0.02 })
+		each(s.others(sick), func(well *machine) { s.link(sick, well).stalled = true })
+		w.leadersLeave(sick, 2*time.Second)
+		each(s.others(sick), func(well *machine) { s.link(sick, well).stalled = false })
+		mend()
+		w.stop()
+	})
+}
+
 func TestNoLeaderMovesForWhatAllNodesSufferOrForOneBadLink(t *testing.T) {
 	for name, begin := range map[string]func(s scene) (mends []func()){
 		"all lose packets": func(s scene) (mends []func()) {

@@ -92,6 +92,18 @@ func (j *Judge) Hear(now time.Duration, samples [peers.Causes]Sample, all []*pee
 	return j.stayAway(now)
 }
 
+// HearOfStalls takes the word that most of the node's links wait for TCP's timeout. That is proof at the next hearing,
+// unless the neighbours lose packets too: the node can commit nothing, and its links have no more packets to count.
+func (j *Judge) HearOfStalls(all []*peers.Peer) (proof bool) {
+	s, standard := &j.symptoms[peers.Loss], standards[peers.Loss]
+	if s.proven || usualShare(peers.Loss, all) > standard.bearable {
+		return false
+	}
+	s.lately.Of = max(s.lately.Of, leastSample)
+	s.evidence, s.lately.HeldUp = 2*standard.proof, s.lately.Of
+	return true
+}
+
 // usualShare is the median of the neighbours. Of two it is the worse one's, since both would have to take the load.
 // For that reason too, a silent one counts as always held up. To a node that loses packets, though, any may seem silent.
 func usualShare(cause peers.Cause, all []*peers.Peer) float64 {
@@ -169,6 +181,12 @@ func seemsSick(other peers.Health) bool {
 		}
 	}
 	return false
+}
+
+// CannotHandOver reports whether a peer has found itself sick of so many lost packets that its links may stand still.
+func (j *Judge) CannotHandOver(other peers.Health) bool {
+	const heavyLoss = 0.005
+	return other.Load == peers.RestingLoad && other.HeldUp[peers.Loss].Ratio() > heavyLoss+timesTheUsual*j.HeldUp()[peers.Loss].Ratio()
 }
 
 // Verdict names the neighbours that should take all that they can from a sick node.

@@ -3,6 +3,7 @@ package balance
 import (
 	"testing"
 	"time"
+	"unicode"
 
 	"intentledger/internal/server/peers"
 )
@@ -120,5 +121,33 @@ func TestAHotTaskExcusesItsNode(t *testing.T) {
 	c := newCourt(peers.Health{Load: 300}, peers.Health{Load: 5000})
 	if !Busiest(30_000, c.table.All()) || Busiest(10_000, c.table.All()) {
 		t.Error("only a load of over four times each neighbour's should")
+	}
+}
+
+func TestLinksThatAllStandStillAreProofUnlessTheNeighboursLosePacketsToo(t *testing.T) {
+	lossy := peers.Health{HeldUp: [peers.Causes]peers.Share{peers.Loss: peers.ShareOf(0.01)}}
+	for neighbours, want := range map[peers.Health]bool{{}: true, lossy: false} {
+		c := newCourt(neighbours, neighbours)
+		c.suffer(peers.Loss, Sample{0, 500}, time.Second)
+		c.HearOfStalls(c.table.All())
+		if c.suffer(peers.Loss, Sample{}, JudgeEvery); c.SickOf(peers.Loss) != want {
+			t.Errorf("beside %+v, sick is %v", neighbours, !want)
+		}
+		if said := (peers.Health{Load: peers.RestingLoad, HeldUp: c.HeldUp()}); new(Judge).CannotHandOver(said) != want {
+			t.Errorf("beside %+v, its peers make the wrong thing of %+v", neighbours, said)
+		}
+	}
+}
+
+func TestStallsAreANodesOwnOnlyIfTheySpanMostOfItsLinksAndTwoRacks(t *testing.T) {
+	// A capital letter is the rack of a stalled link.
+	for links, want := range map[string]bool{"AB": true, "Ab": false, "AAAb": false, "ABab": false, "AABb": true, "A": false} {
+		var stalls Stalls
+		for _, rack := range links {
+			stalls.Note(string(unicode.ToLower(rack)), unicode.IsUpper(rack))
+		}
+		if stalls.AreOwn() != want {
+			t.Errorf("%s: %v", links, !want)
+		}
 	}
 }

@@ -81,6 +81,24 @@ func (s Sample) InTime() Sample {
 	return Sample{s.share() * ms, ms}
 }
 
+// Stalls counts the neighbours to which a connection waits for TCP's timeout, at one moment.
+type Stalls struct {
+	stalled, of int
+	rack        string
+	spanRacks   bool
+}
+
+// Note takes the state of one link.
+func (s *Stalls) Note(rack string, stalled bool) {
+	if s.of++; stalled {
+		s.spanRacks = s.spanRacks || s.stalled > 0 && rack != s.rack
+		s.stalled, s.rack = s.stalled+1, rack
+	}
+}
+
+// AreOwn reports that they are too many, and too far apart, for another node or rack to be the cause.
+func (s *Stalls) AreOwn() bool { return s.spanRacks && s.stalled > s.of/2 }
+
 // Links sums the samples of the links between a node and its near peers. Both ends of a link see its trouble. So
 // the rack with the most is left out: a node's own fault shows on all its links, and another's on only some.
 type Links struct{ racks []rackLinks }

@@ -93,11 +93,8 @@ func (s *supervisor) dueBy(now time.Duration, due []*exchange) (_ []*exchange, n
 
 func (s *supervisor) run(ctx context.Context, host Host) {
 	context.AfterFunc(ctx, func() { s.endAll(context.Cause(ctx)) })
-	for dismissals := 0; ctx.Err() == nil; time.Sleep(superviseEvery) {
-		before := dismissals
-		if dismissals = host.Dismissals(); dismissals > before {
-			s.endAll(errSick)
-		}
+	go s.dismiss(ctx, host)
+	for ; ctx.Err() == nil; time.Sleep(superviseEvery) {
 		s.mu.Lock()
 		served, since := 0, uptime()-time.Second
 		for _, x := range s.exchanges {
@@ -110,6 +107,17 @@ func (s *supervisor) run(ctx context.Context, host Host) {
 		}
 		s.servesCrowd.Store(served > fewWaitingStreams)
 		s.mu.Unlock()
+	}
+}
+
+// dismiss ends all streams whenever the node sends its clients away.
+func (s *supervisor) dismiss(ctx context.Context, host Host) {
+	const lookEvery = 50 * time.Millisecond
+	for dismissals := 0; ctx.Err() == nil; time.Sleep(lookEvery) {
+		before := dismissals
+		if dismissals = host.Dismissals(); dismissals > before {
+			s.endAll(errSick)
+		}
 	}
 }
 

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"intentledger/internal/server/balance"
 	"intentledger/internal/server/peers"
+	"intentledger/internal/server/shard"
 	"intentledger/internal/server/wire"
 )
 
@@ -46,6 +48,12 @@ func (n *control) rackOf(peer uint64) string {
 	return member.GetRack()
 }
 
+func (n *control) noteStalledLinks() {
+	if n.judge.HearOfStalls(n.Peers.All()) {
+		n.judgeAt = n.now
+	}
+}
+
 func (n *control) takeSamples() (samples [peers.Causes]balance.Sample) {
 	for _, p := range n.Peers.All() {
 		if excess, near := p.ExcessTrip(n.now); near && p.Neighbour && !p.Status().Silent {
@@ -61,6 +69,7 @@ func (n *control) takeSamples() (samples [peers.Causes]balance.Sample) {
 }
 
 func (n *control) tickHealth() {
+	n.voteOutLossyPeers()
 	if n.now < n.judgeAt {
 		return
 	}
@@ -68,6 +77,7 @@ func (n *control) tickHealth() {
 	wasSick := n.judge.Sick()
 	if away := n.judge.Hear(n.now, n.takeSamples(), n.Peers.All()); away > 0 {
 		n.warnOfSickness(away)
+		n.pingNeighbours()
 	} else if wasSick && !n.judge.Sick() {
 		n.Log.Info("no longer sick")
 	}
@@ -76,6 +86,31 @@ func (n *control) tickHealth() {
 		n.shedLeaders(n.set.Shards, n.judge.Verdict(n.Peers.All()))
 	}
 	n.tickDismissals()
+}
+
+// pingNeighbours tells them of a verdict at once, on the connection that no data holds up.
+func (n *control) pingNeighbours() {
+	for _, p := range n.Peers.All() {
+		if p.Neighbour {
+			p.Gossiped(n.now)
+			n.envelopeWithClock(p.ID).Ping = true
+		}
+	}
+}
+
+func (n *control) voteOutLossyPeers() {
+	for _, p := range n.Peers.All() {
+		if p.VoteOut(n.now, p.Neighbour && n.judge.CannotHandOver(p.Status().Health) && n.canElectWithout(p.ID)) {
+			n.tellShards(func(s *shard.Shard) { s.Suspect(p.ID) })
+		}
+	}
+}
+
+func (n *control) canElectWithout(member uint64) bool {
+	return !slices.ContainsFunc(n.heldGroups(), func(group uint32) bool {
+		members := n.dir.Replicas(group)
+		return slices.Contains(members, member) && n.cleanAmong(members, member) <= len(members)/2
+	})
 }
 
 func (n *control) warnOfSickness(away time.Duration) {
@@ -90,7 +125,7 @@ func (n *control) tickDismissals() {
 	switch {
 	case !n.judge.SlowsForwards():
 		n.dismissAt, n.dismissGap = 0, leastDismissGap
-	case n.dismissAt == 0:
+	case n.dismissAt == 0 && !n.judge.SickOf(peers.Loss): // With loss, each call that it takes may wait 200 ms.
 		n.dismissAt = n.now + handsOverWithin - TickEvery/2
 	case n.now >= n.dismissAt:
 		n.dismissals++

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"intentledger/internal/server/balance"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/peers"
 	"intentledger/internal/server/shard"
@@ -27,6 +28,7 @@ type shunning struct {
 // Sent reports the packets that have gone to near and to far peer addresses since the last call. It is for the control loop.
 func (n *Node) Sent(near, far map[string]*wire.Packets) {
 	c := n.control
+	var stalls balance.Stalls
 	for _, p := range c.Peers.All() {
 		addr := c.dir.Member(p.ID).GetPeerAddr()
 		if count := far[addr]; count != nil {
@@ -36,6 +38,12 @@ func (n *Node) Sent(near, far map[string]*wire.Packets) {
 			p.SentNear(count)
 			c.notePackets(p.ID, count)
 		}
+		if p.Neighbour {
+			stalls.Note(c.rackOf(p.ID), near[addr].GetStalled())
+		}
+	}
+	if stalls.AreOwn() {
+		c.noteStalledLinks()
 	}
 }
 
@@ -81,13 +89,17 @@ func (n *control) heldGroups() []uint32 {
 }
 
 func (n *control) lacksCleanMajority(group uint32) bool {
-	members, clean := n.dir.Replicas(group), 0
+	members := n.dir.Replicas(group)
+	return n.cleanAmong(members, 0) <= len(members)/2
+}
+
+func (n *control) cleanAmong(members []uint64, except uint64) (clean int) {
 	for _, id := range members {
-		if id == n.id || n.Peers.Of(id).Dependable() {
+		if id == n.id || id != except && n.Peers.Of(id).Dependable() {
 			clean++
 		}
 	}
-	return clean <= len(members)/2
+	return clean
 }
 
 func (n *control) warnOfLoss() (warnings []string) {

@@ -13,6 +13,30 @@ type nearLink struct {
 	leastTrip, lastTrip time.Duration // by the system's count, and of a ping
 	gossipedAt          time.Duration // of a ping for news that has had no answer, or 0
 	untold              *wire.Packets
+
+	voteFrom, voteAt time.Duration // the first and next times to vote it out, or 0
+}
+
+// A hand-over carries leases and chores along, so it gets a head start. The votes end soon, in case no other can lead.
+const handOverFirst, voteEvery, votesLast = 20 * time.Millisecond, 50 * time.Millisecond, time.Second
+
+// VoteOut is told in each tick whether the peer's leaders should be replaced without its help. It is true when their followers should campaign.
+func (p *Peer) VoteOut(now time.Duration, wanted bool) (campaign bool) {
+	switch {
+	case !wanted:
+		p.voteFrom = 0
+	case p.voteFrom == 0:
+		p.voteFrom, p.voteAt = now+handOverFirst, now+handOverFirst
+		p.unannounced.Store(true)
+	case p.votedOut(now) && now >= p.voteAt:
+		p.voteAt = now + voteEvery
+		return true
+	}
+	return false
+}
+
+func (p *Peer) votedOut(now time.Duration) bool {
+	return p.voteFrom != 0 && now < p.voteFrom+votesLast
 }
 
 // SentNear takes the system's counts since the last call.

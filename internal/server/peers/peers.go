@@ -23,6 +23,8 @@ type Status struct {
 	Suspected bool
 	// Overdue: its answer is late enough to go along with another node's suspicion, whatever its history here.
 	Overdue bool
+	// VotedOut: it loses so many packets that its hand-overs may not arrive, so its followers elect others.
+	VotedOut bool
 	// Unsteady: its link is lossy, or it has come back from a suspicion. It is given no leaderships while it may stutter again.
 	Unsteady bool
 	// Deaf: it has left several pings unanswered, whether or not it sends anything of its own.

@@ -181,5 +181,5 @@ func (p *Peer) patienceAt(now time.Duration, own *Observer) time.Duration {
 func (p *Peer) Announce() bool {
 	status := p.Status()
 	p.replaced.Store(true)
-	return (status.Suspected || status.Silent) && p.unannounced.Swap(false)
+	return (status.Suspected || status.Silent || status.VotedOut) && p.unannounced.Swap(false)
 }

@@ -46,7 +46,7 @@ func (s *Shard) noteLeader(g *group, leader uint64) {
 	if lost.Announce() {
 		s.Node.Replaced(s.dir.Member(previous).GetAddr())
 	}
-	if status := lost.Status(); leader == s.id && (status.Silent || status.Suspected || status.Busy) {
+	if status := lost.Status(); leader == s.id && (status.Silent || status.Suspected || status.VotedOut || status.Busy) {
 		s.proclaim(&wire.Succession{Group: g.id, Replaced: previous})
 	}
 }

@@ -58,3 +58,20 @@ func TestAPeerThatWasOnlySlowDuringTheDialIsNearAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAConnectionThatStandsStillAtAGapIsStalled(t *testing.T) {
+	for counts, want := range map[tcpCounts]bool{
+		{packets: 7}:                false,
+		{packets: 7, waiting: true}: false,
+		{packets: 7, waiting: true, gapFor: time.Millisecond}:      false,
+		{packets: 7, waiting: true, gapFor: 50 * time.Millisecond}: true,
+	} {
+		transport, meters := &Transport{limits: defaultLimits}, []*meter{{last: counts}}
+		transport.limits.count = func(net.Conn) tcpCounts { return counts }
+		for reading := range 3 {
+			if got := transport.readMetersOf("peer", meters).Stalled; got != want {
+				t.Errorf("%+v: stalled is %v at reading %d", counts, got, reading)
+			}
+		}
+	}
+}

@@ -12,14 +12,20 @@ import (
 const (
 	// SentEvery is how often the packets to peers are counted.
 	SentEvery = 50 * time.Millisecond
-	// A connection to a near peer that has sent nothing since its last reading is left out of this many.
+	// A connection to a near peer that has had nothing to send since its last reading is left out of this many.
 	idleReadings = 9
+	// A near peer's gap is filled within a round trip, unless the packet is lost again. TCP then waits 200 ms or more.
+	stallsAfter = 15 * time.Millisecond
 )
 
 // tcpCounts is what the system has counted on a connection. It is all zero where the system does not say.
 type tcpCounts struct {
 	leastRoundTrip time.Duration
 	packets, lost  uint32
+	waiting        bool // Some packet has not been acknowledged.
+	// gapFor is how long nothing has been sent, while the peer lacks one packet and has a later one. A peer that is
+	// only late, or silent, reports no gap.
+	gapFor time.Duration
 }
 
 // A meter counts the packets of a connection to a peer.
@@ -64,7 +70,7 @@ func (t *Transport) readMeters() {
 		near, far := map[string]*wire.Packets{}, map[string]*wire.Packets{}
 		for addr, meters := range all {
 			switch count := t.readMetersOf(addr, meters); {
-			case count.Sent == 0 && count.Lost == 0:
+			case count.Sent == 0 && count.Lost == 0 && !count.Stalled:
 			case t.isFar(addr):
 				far[addr] = count
 			default:
@@ -91,7 +97,8 @@ func (t *Transport) readMetersOf(addr string, meters []*meter) *wire.Packets {
 		sum.Sent, sum.Lost = sum.Sent+now.packets-m.last.packets, sum.Lost+int32(now.lost-m.last.lost)
 		sum.LeastRoundTripUs = uint32(now.leastRoundTrip.Microseconds())
 		if now.leastRoundTrip < t.limits.far {
-			if now.packets == m.last.packets {
+			sum.Stalled = sum.Stalled || now.gapFor >= stallsAfter
+			if now.packets == m.last.packets && !now.waiting {
 				m.skips = idleReadings
 			}
 			t.mu.Lock()

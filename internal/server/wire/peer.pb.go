@@ -404,6 +404,7 @@ type Packets struct {
 	Sent             uint32                 `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
 	Lost             int32                  `protobuf:"zigzag32,2,opt,name=lost,proto3" json:"lost,omitempty"`                                                   // Less than 0 if earlier ones turn out to have arrived after all.
 	LeastRoundTripUs uint32                 `protobuf:"varint,3,opt,name=least_round_trip_us,json=leastRoundTripUs,proto3" json:"least_round_trip_us,omitempty"` // It is not sent to the peer.
+	Stalled          bool                   `protobuf:"varint,4,opt,name=stalled,proto3" json:"stalled,omitempty"`                                               // A connection has lost a packet twice, and waits for TCP's timeout. Nor is this.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -457,6 +458,13 @@ func (x *Packets) GetLeastRoundTripUs() uint32 {
 		return x.LeastRoundTripUs
 	}
 	return 0
+}
+
+func (x *Packets) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // The sender has been elected in place of a leader that seems to be lost. Only a hint, which a node of level 1 ignores.
@@ -2171,11 +2179,12 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x0fheld_up_by_loss\x18\xcb\x01 \x01(\rR\fheldUpByLoss\x120\n" +
 	"\x15held_up_by_round_trip\x18\x0f \x01(\rR\x11heldUpByRoundTrip\x12&\n" +
 	"\x0fheld_up_by_disk\x18\xca\x01 \x01(\rR\fheldUpByDisk\x12\x13\n" +
-	"\x04room\x18\xd2\x01 \x01(\rR\x04room\"`\n" +
+	"\x04room\x18\xd2\x01 \x01(\rR\x04room\"z\n" +
 	"\aPackets\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\rR\x04sent\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x11R\x04lost\x12-\n" +
-	"\x13least_round_trip_us\x18\x03 \x01(\rR\x10leastRoundTripUs\">\n" +
+	"\x13least_round_trip_us\x18\x03 \x01(\rR\x10leastRoundTripUs\x12\x18\n" +
+	"\astalled\x18\x04 \x01(\bR\astalled\">\n" +
 	"\n" +
 	"Succession\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +

@@ -105,6 +105,7 @@ func (m *Packets) CloneVT() *Packets {
 	r.Sent = m.Sent
 	r.Lost = m.Lost
 	r.LeastRoundTripUs = m.LeastRoundTripUs
+	r.Stalled = m.Stalled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -890,6 +891,9 @@ func (this *Packets) EqualVT(that *Packets) bool {
 		return false
 	}
 	if this.LeastRoundTripUs != that.LeastRoundTripUs {
+		return false
+	}
+	if this.Stalled != that.Stalled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2258,6 +2262,16 @@ func (m *Packets) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stalled {
+		i--
+		if m.Stalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.LeastRoundTripUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastRoundTripUs))
@@ -4066,6 +4080,9 @@ func (m *Packets) SizeVT() (n int) {
 	if m.LeastRoundTripUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeastRoundTripUs))
 	}
+	if m.Stalled {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5715,6 +5732,26 @@ func (m *Packets) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10514,6 +10551,26 @@ func (m *Packets) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
