@@ -37,6 +37,7 @@ const (
 
 	// A node that is short of CPU may look well once it leads nothing. So it stays away four times as
 	// long whenever it falls sick again within mostAway of its return.
+	// Its first absence grows with the cluster, which misses it the less, and has more machines that starve in spells.
 	leastAway, mostAway = 5 * time.Second, 3 * time.Minute
 	// It is then on trial: it takes its leaderships back more slowly, and half the usual proof is enough.
 	trialLasts = 30 * time.Second
@@ -48,6 +49,9 @@ const (
 
 // Judge decides whether its node is sick: much worse for callers than the nodes that could lead in its place.
 type Judge struct {
+	// Nodes is how many the cluster has.
+	Nodes int
+
 	symptoms [peers.Causes]symptom
 
 	restUntil          time.Duration
@@ -129,10 +133,14 @@ func (j *Judge) stayAway(now time.Duration) time.Duration {
 		if now-j.awayUntil > mostAway {
 			j.awayFor = 0
 		}
-		j.awayFor = min(max(4*j.awayFor, leastAway), mostAway)
-		j.awayUntil = now + j.awayFor
+		least := leastAway
+		if !j.SickOf(peers.Loss) { // A network that was cut for a moment looks so too.
+			least *= time.Duration(max(j.Nodes/3, 1))
+		}
+		j.awayFor = min(max(4*j.awayFor, least), mostAway)
 	}
-	return j.awayUntil - now
+	j.awayUntil = now + j.awayFor
+	return j.awayFor
 }
 
 // HeldUp is what the node tells its peers.

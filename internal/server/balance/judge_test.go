@@ -102,6 +102,20 @@ func TestANodeThatFallsSickAgainStaysAwayLonger(t *testing.T) {
 	}
 }
 
+func TestAMachineThatStarvesInSpellsStaysAwayFromALargeCluster(t *testing.T) {
+	c := newCourt(peers.Health{}, peers.Health{})
+	c.Nodes = 30
+	for spell := range 10 {
+		c.suffer(peers.Processor, throttled, time.Second)
+		if c.suffer(peers.Processor, running, 40*time.Second); !c.Resting(c.now) {
+			t.Fatalf("it returns after spell %d", spell)
+		}
+	}
+	if c.suffer(peers.Processor, running, 15*time.Second); c.Resting(c.now) {
+		t.Error("it does not return once the spells have ended")
+	}
+}
+
 func TestOnlyTroubleWithSeveralRacksIsANodesOwn(t *testing.T) {
 	var links Links
 	links.Note("a", Sample{0, 100})

@@ -74,6 +74,7 @@ func (n *control) tickHealth() {
 		return
 	}
 	n.judgeAt = n.now + balance.JudgeEvery - TickEvery/2
+	n.judge.Nodes = n.countNodes()
 	wasSick := n.judge.Sick()
 	if away := n.judge.Hear(n.now, n.takeSamples(), n.Peers.All()); away > 0 {
 		n.warnOfSickness(away)
@@ -86,6 +87,15 @@ func (n *control) tickHealth() {
 		n.shedLeaders(n.set.Shards, n.judge.Verdict(n.Peers.All()))
 	}
 	n.tickDismissals()
+}
+
+func (n *control) countNodes() (count int) {
+	for _, member := range n.dir.Members {
+		if !member.Removed && !member.Lost {
+			count++
+		}
+	}
+	return count
 }
 
 // pingNeighbours tells them of a verdict at once, on the connection that no data holds up.
