@@ -89,6 +89,8 @@ var cases = []benchCase{
 		about: "nodes under ulimit -v 4000000 carry %d effects"},
 	{name: "memory", size: 874_000, memoryMiB: smallNodeMiB, prepare: fillMemory,
 		about: "offer %d claims that stay in doubt to nodes of 768 MiB"},
+	{name: "outage", size: 1_000_000, memoryMiB: smallNodeMiB, prepare: outage,
+		about: "%d steps wait for a provider that fails every call, on nodes of 768 MiB"},
 	{name: "keep-alive", size: 5000, most: 15_000, prepare: keepAlive,
 		about: "%d keep-alive clients at one node"},
 	{name: "restart", size: 500_000, most: 1_000_000, prepare: restart,

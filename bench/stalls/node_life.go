@@ -13,6 +13,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
 )
 
 func stopOverloaded(ctx context.Context, r *rig, n int) (work, error) {
@@ -79,6 +82,33 @@ func fillMemory(_ context.Context, r *rig, n int) (work, error) {
 			err = errors.Join(err, fmt.Errorf("a node took over %d MiB", smallNodeMiB))
 		}
 		return fmt.Sprintf("took %d claims", taken.Load()), errors.Join(err, r.checkAnswers(ctx))
+	}, nil
+}
+
+// outage gives each step back, as its worker would after a failed call or a refusal.
+func outage(_ context.Context, r *rig, n int) (work, error) {
+	var inDoubt atomic.Int64
+	try := func(ctx context.Context, i int) error {
+		h, err := hold(ctx, r.client(i), name("task", i), "book", &v1.ClaimRequest{Intent: slot("book")})
+		if err == nil {
+			inDoubt.Add(1)
+			err = h.fail(ctx, h.token, false)
+		}
+		if err != nil && !errors.Is(err, client.ErrProviderDown) {
+			return err
+		}
+		if err := h.release(ctx); !errors.Is(err, client.ErrFenced) { // That is the answer to a second copy.
+			return err
+		}
+		return nil
+	}
+	return func(ctx context.Context) (string, error) {
+		began := time.Now()
+		err := each(ctx, n, paced, try)
+		if r.peakMiB() > smallNodeMiB {
+			err = errors.Join(err, fmt.Errorf("a node took over %d MiB", smallNodeMiB))
+		}
+		return fmt.Sprintf("%d in doubt, in %s", inDoubt.Load(), seconds(time.Since(began))), errors.Join(err, r.checkAnswers(ctx))
 	}, nil
 }
 
