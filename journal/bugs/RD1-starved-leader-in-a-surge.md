@@ -1,6 +1,6 @@
 # RD1: a starved leader holds callers up in a surge
 
-Status: open.
+Status: fixed.
 
 `stop-starved` has 100,000 callers with leases of 2 s. One node runs a tenth of the time, and is stopped after 5 s. These runs shared 8 busy cores with their load.
 
@@ -24,6 +24,13 @@ Leaders now also spare leases while another node is starved ([VC6](VC6-a-late-an
 The earlier build was not run on those cores, where the load is weaker. Nothing was done for the waits, so they may still show on a larger machine.
 
 [One judge](../sick-nodes.md) has since replaced `starved.go`, and a starved node now ends its streams. In three runs on a quiet machine of 32 cores, bystanders waited at most 123, 301 and 214 ms, so the waits are cured.
-The second run fenced 4 of 232,994 attempts, and the others none. The cause of those four was not traced, so the bug stays open.
+The second run fenced 4 of 232,994 attempts, and the others none.
 
-**Test.** `test/known/run.py RD1`.
+**The cause of the fences** was in the SDKs. A build that logged each expiry ran the case 36 times. One run fenced 5 attempts, but 25 let leases run out, up to 3,810 in a run.
+The Begins of the five were sent in the surge's first moment, and ended 9.8 s later. The starved node had ended their stream after the grant, and each copy went to the back of its process's backlog of 100,000 jobs.
+An attempt that is lost in this way is begun again unseen, which hid nearly all of them. The five came back in the last 250 ms of their deadline, with no patience left for that.
+
+**Fix.** In all three SDKs, a Begin whose answer was lost no longer waits behind the backlog, and a lost attempt is begun again whatever patience is left. In 18 runs on the same kind of machine, no lease ran out.
+A bystander's worst wait was 115 to 501 ms, against 136 to 661 before. The case allows 500, so it missed that once, and three times before.
+
+**Tests.** `TestABeginWhoseAnswerWasLostDoesNotWaitBehindItsProcessesBacklog`, its likes for the other SDKs' turnstiles, and the second scenario of `late_begin.txt`. `go run ./bench/stalls stop-starved` is the whole case.
