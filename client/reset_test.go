@@ -60,7 +60,9 @@ func TestAWorkerDoesNotSoonDialANodeThatSentItAway(t *testing.T) {
 	t.Parallel()
 	nodes := fakeCluster(t, whoAmI, "r0", "r1", "r2")
 	c, sick, task := connectTo(t, client.Options{Silence: time.Minute, Addrs: addrsOf(nodes)}), nodes[0], taskIn(nodes, 0)
-	eventually(t, "it uses the leader", func() bool { return servedAt(t, c, task) == 0 })
+	for i := range nodes {
+		eventually(t, "it uses each leader", func() bool { return servedAt(t, c, taskIn(nodes, i)) == i })
+	}
 	time.Sleep(time.Second)
 	before := sick.streams.Load()
 	sick.sick.Store(true)
