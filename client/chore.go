@@ -88,7 +88,8 @@ func (w *worker) find(d duty, chores []*v1.Chore, ages *choreAges) []*v1.Finding
 			claims[i], inFuture[i] = ages.forCheck(chore.Claim, &w.provider), ages.stampedInFuture(chore.Claim)
 		}
 	}
-	answers, failure := w.ask(context.WithValue(w.ctx, choreAgesKey{}, ages), d, claims)
+	ctx, spans := startChoreSpans(context.WithValue(w.ctx, choreAgesKey{}, ages), d.name, claims)
+	answers, failure := w.ask(ctx, d, claims)
 	findings := make([]*v1.Finding, len(chores))
 	for i, chore := range chores {
 		f, err := Finding{Outcome: Unknown}, failure
@@ -100,6 +101,7 @@ func (w *worker) find(d duty, chores []*v1.Chore, ages *choreAges) []*v1.Finding
 		if err != nil {
 			w.warn(d.name+" failed, and will be repeated", chore.Claim.GetToken(), err)
 		}
+		spans[i].endChore(f.Outcome, err != nil)
 		if f.Outcome == Exists && chore.Claim.Pending && !f.Pending && !f.Confirmed {
 			f.Pending = true
 			w.warn("a pending effect stays pending", chore.Claim.Token, errNotConfirmed)

@@ -66,6 +66,9 @@ type carrier interface {
 
 // exchange sends op once. bounces is the number of links that have already failed under it.
 func (l *link) exchange(ctx context.Context, op *v1.Op, bounces int) (*v1.Result, error) {
+	if parent := traceparent(ctx); parent != "" {
+		op = &v1.Op{Request: op.Request, Traceparent: parent}
+	}
 	size := op.SizeVT()
 	if size > maxOpBytes {
 		return failed(errorf(connect.CodeInvalidArgument, "the request is %d bytes, and the limit is %d", size, maxOpBytes)), nil
@@ -162,6 +165,9 @@ func (l *link) probe() error {
 func (l *link) Do(req *http.Request) (*http.Response, error) {
 	if key := l.node.cluster.dialer.key; key != "" {
 		req.Header.Set("Authorization", "Bearer "+key)
+	}
+	if parent := traceparent(req.Context()); parent != "" {
+		req.Header.Set("Traceparent", parent)
 	}
 	res, err := l.http.RoundTrip(req)
 	if err != nil {

@@ -3,10 +3,15 @@ package client
 import (
 	"context"
 	"errors"
+	"strings"
 
+	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/trace"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/common/claimspan"
 )
 
 // A traceSpan is an OpenTelemetry span, or nothing if the caller is not being traced.
@@ -79,6 +84,42 @@ func (s traceSpan) setPerformed(done Performed) {
 	} else {
 		s.set("outcome", "made")
 	}
+}
+
+// traceparent has a node emit spans under the caller's. It is empty unless that is sampled.
+func traceparent(ctx context.Context) string {
+	if span := trace.SpanContextFromContext(ctx); span.IsSampled() && span.IsValid() {
+		return "00-" + span.TraceID().String() + "-" + span.SpanID().String() + "-01"
+	}
+	return ""
+}
+
+// startChoreSpans starts a span for each claim of a check or a cancel, in the trace that made the claim. A chore has no
+// caller, so they come from the global tracer provider. The context gets the span if there is only one claim.
+func startChoreSpans(ctx context.Context, duty string, claims []*Claim) (context.Context, []traceSpan) {
+	spans := make([]traceSpan, len(claims))
+	for i, c := range claims {
+		if made := claimspan.Context(c); made.IsValid() {
+			_, spans[i].span = otel.Tracer("intentledger").Start(trace.ContextWithRemoteSpanContext(ctx, made), "intentledger.chore."+duty,
+				trace.WithAttributes(claimspan.Attributes(c)...))
+			spans[i].set("task", c.Task)
+		}
+	}
+	if len(spans) == 1 && spans[0].span != nil && spans[0].span.IsRecording() {
+		ctx = trace.ContextWithSpan(ctx, spans[0].span)
+	}
+	return ctx, spans
+}
+
+func (s traceSpan) endChore(found v1.Outcome, failed bool) {
+	if s.span == nil {
+		return
+	}
+	s.set("outcome", strings.ToLower(strings.TrimPrefix(found.String(), "OUTCOME_")))
+	if failed {
+		s.span.SetStatus(codes.Error, "error")
+	}
+	s.span.End()
 }
 
 // traceID is what a claim keeps of the caller's trace. It is empty if there is none.

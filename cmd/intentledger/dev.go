@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -13,7 +14,7 @@ import (
 	"intentledger/internal/tools/localcluster"
 )
 
-const devHelp = `Usage: intentledger dev --dir DIR [--nodes 3] [--racks 3] [--base-port 7400]
+const devHelp = `Usage: intentledger dev --dir DIR [--nodes 3] [--racks 3] [--base-port 7400] [--traces-to URL]
 
 Starts a cluster on loopback that asks for no key, or resumes the one in DIR. Each node is a
 process of its own, and node i listens on the base port + 2i. Once every partition can serve,
@@ -32,8 +33,13 @@ func runDev(ctx context.Context, args []string) error {
 	f.IntVar(&o.Nodes, "nodes", 3, "number of nodes, `N`")
 	f.IntVar(&o.Racks, "racks", 3, "number of racks, `N`")
 	f.IntVar(&o.BasePort, "base-port", 7400, "the first node's `PORT`")
+	var collector *url.URL
+	addTracesTo(f, &collector)
 	if err := f.parse(args, "dir"); err != nil {
 		return err
+	}
+	if collector != nil {
+		o.ExtraArgs = []string{"--traces-to", collector.String()}
 	}
 	for name, value := range map[string]*int{"nodes": &o.Nodes, "racks": &o.Racks, "base-port": &o.BasePort} {
 		if *value < 1 {

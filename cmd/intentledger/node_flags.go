@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/url"
 	"runtime"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"intentledger/internal/server/host"
 	"intentledger/internal/server/memory"
 	"intentledger/internal/server/node"
+	"intentledger/internal/server/tracing"
 )
 
 type nodeOptions struct {
@@ -30,6 +32,7 @@ type nodeOptions struct {
 	memory        memory.Budget
 	logLevel      slog.Level
 	logFormat     string
+	tracesTo      *url.URL // Nil if the node emits no spans.
 }
 
 func parseNode(args []string) (*nodeOptions, error) {
@@ -64,6 +67,7 @@ func parseNode(args []string) (*nodeOptions, error) {
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
 	f.DurationVar(&o.trustKeysFor, "trust-keys-for", frontend.DefaultTrustKeysFor, "take no API key after this `TIME` without the directory, which may have revoked it")
 	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
+	addTracesTo(f, &o.tracesTo)
 	f.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
 	f.StringVar(&o.logFormat, "log-format", "text", "`FORMAT` of the log: text or json")
 	if err := f.parse(args, "data", "listen"); err != nil {
@@ -97,6 +101,15 @@ func parseNode(args []string) (*nodeOptions, error) {
 	}
 	o.host.PeerTLS = o.certs.PeerTLS
 	return &o, o.certs.Recall(o.host.Dir)
+}
+
+// addTracesTo is off by default, since there is no collector to assume. It costs only the sampled operations, so turn it
+// on wherever callers trace. See journal/traces.md.
+func addTracesTo(f flags, collector **url.URL) {
+	f.Func("traces-to", "send the spans of sampled callers to the OTLP/HTTP collector at this `URL`, such as http://HOST:4318", func(text string) (err error) {
+		*collector, err = tracing.CollectorURL(text)
+		return err
+	})
 }
 
 // divideMemory sizes the heap and the caches. An empty limit is the default.

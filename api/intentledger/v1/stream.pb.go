@@ -190,7 +190,10 @@ type Op struct {
 	//	*Op_OpenTurn
 	//	*Op_EndTurnCall
 	//	*Op_PauseTurn
-	Request       isOp_Request `protobuf_oneof:"request"`
+	Request isOp_Request `protobuf_oneof:"request"`
+	// As the W3C header of this name, which a unary call sends instead. If it is sampled, a node that
+	// traces emits spans under it. It changes no answer, and is stored nowhere.
+	Traceparent   string `protobuf:"bytes,200,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +456,13 @@ func (x *Op) GetPauseTurn() *PauseTurnRequest {
 		}
 	}
 	return nil
+}
+
+func (x *Op) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
 }
 
 type isOp_Request interface {
@@ -1487,7 +1497,7 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\x10ExchangeResponse\x121\n" +
 	"\aresults\x18\x01 \x03(\v2\x17.intentledger.v1.ResultR\aresults\x12\x16\n" +
 	"\x06silent\x18\x02 \x03(\tR\x06silent\x12\x19\n" +
-	"\bquiet_ms\x18\x03 \x01(\rR\aquietMs\"\x88\f\n" +
+	"\bquiet_ms\x18\x03 \x01(\rR\aquietMs\"\xab\f\n" +
 	"\x02Op\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1d.intentledger.v1.BeginRequestH\x00R\x05begin\x125\n" +
@@ -1517,7 +1527,8 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\topen_turn\x18F \x01(\v2 .intentledger.v1.OpenTurnRequestH\x00R\bopenTurn\x12I\n" +
 	"\rend_turn_call\x18G \x01(\v2#.intentledger.v1.EndTurnCallRequestH\x00R\vendTurnCall\x12B\n" +
 	"\n" +
-	"pause_turn\x18H \x01(\v2!.intentledger.v1.PauseTurnRequestH\x00R\tpauseTurnB\t\n" +
+	"pause_turn\x18H \x01(\v2!.intentledger.v1.PauseTurnRequestH\x00R\tpauseTurn\x12!\n" +
+	"\vtraceparent\x18\xc8\x01 \x01(\tR\vtraceparentB\t\n" +
 	"\arequest\"\xf2\f\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x126\n" +

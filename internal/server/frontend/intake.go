@@ -11,6 +11,7 @@ import (
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/prefetch"
 	"intentledger/internal/server/shard"
+	"intentledger/internal/server/tracing"
 	"intentledger/internal/server/wire"
 )
 
@@ -127,7 +128,12 @@ func (in *intake) add(op *v1.Op) error {
 	id := op.Id
 	op.Id = 0 // It means nothing beyond this stream.
 	in.ops--
-	if refused := in.open(id, op); refused != nil {
+	var traced *tracing.Operation
+	if op.Traceparent != "" {
+		traced, op.Traceparent = in.tracer.Begin(op.Traceparent, in.who.ledgerNamespace(), op), ""
+	}
+	if refused := in.open(id, op, traced); refused != nil {
+		traced.Refuse(refused)
 		return in.refuse(id, op, refused)
 	}
 	return nil
@@ -140,7 +146,7 @@ var errOldWorker = &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message:
 	"If this worker has an SDK from before 0.6.0, upgrade it: its checks could repeat or confirm a call wrongly"}
 
 // open makes a call of an operation, unless it is refused.
-func (in *intake) open(id uint64, op *v1.Op) *v1.Error {
+func (in *intake) open(id uint64, op *v1.Op, traced *tracing.Operation) *v1.Error {
 	if in.outstanding[id] != nil {
 		return errIDInUse
 	}
@@ -154,7 +160,7 @@ func (in *intake) open(id uint64, op *v1.Op) *v1.Error {
 	if refused != nil {
 		return refused
 	}
-	encodes := shard.MayEncode(op, size)
+	encodes := traced == nil && shard.MayEncode(op, size)
 	p := in.nextPending(encodes || op.GetRenew() != nil)
 	p.exchange, p.asked, p.cost = in.exchange, asked{id, neverPrompt}, c
 	if op.GetPollChores() == nil {
@@ -168,6 +174,9 @@ func (in *intake) open(id uint64, op *v1.Op) *v1.Error {
 		p.call.Command = in.who.command(wire.CopyOp(op))
 	default:
 		p.call.Command = in.who.command(op)
+	}
+	if traced != nil { // It is about one task, so its pending is not reused.
+		p.traced, p.call.Command.Traced = traced, true
 	}
 	in.outstanding[id] = p
 	in.calls = append(in.calls, &p.call)

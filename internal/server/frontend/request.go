@@ -20,12 +20,13 @@ import (
 
 // A request is an HTTP request that got past the door: one unary call, or one stream.
 type request struct {
-	who        *identity
-	share      *share
-	body       meteredBody
-	control    *http.ResponseController
-	grpc, json bool
-	unread     budget.Cost // Of a unary call's result.
+	who         *identity
+	share       *share
+	body        meteredBody
+	control     *http.ResponseController
+	grpc, json  bool
+	traceparent string
+	unread      budget.Cost // Of a unary call's result.
 	// place counts the open request. It is given back when the handler returns, unless the request outlives that.
 	place           *budget.Budget
 	outlivesHandler bool
@@ -55,7 +56,7 @@ func (s *Server) door(next http.Handler) http.Handler {
 			s.refuseAtDoor(w, r, connectError(full))
 			return
 		}
-		req := &request{who: who, share: share, place: place, control: http.NewResponseController(w)}
+		req := &request{who: who, share: share, place: place, control: http.NewResponseController(w), traceparent: r.Header.Get("Traceparent")}
 		req.body.ReadCloser, req.body.quota = r.Body, share.arriving
 		req.grpc = strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
 		req.json = strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json")

@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/budget"
 	"intentledger/internal/server/node"
@@ -64,9 +66,11 @@ func (s *Server) command(ctx context.Context, cmd *wire.Command) (*wire.Reply, e
 // operate serves one unary operation, and picks its response out of the result.
 func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(*v1.Result) *Response) (*Response, error) {
 	req := requestOf(ctx)
+	traced := s.tracer.Begin(req.traceparent, req.who.ledgerNamespace(), op)
 	_, c, refused := s.admit(req.who, op, req.share.room)
 	req.body.arrived()
 	if refused != nil {
+		traced.Refuse(refused)
 		s.metrics.TurnedAway(op, refused)
 		return nil, connectError(refused)
 	}
@@ -74,10 +78,14 @@ func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(
 		// It fails only on a connection that is already broken.
 		_ = req.control.SetWriteDeadline(time.Now().Add(wait + answerTimeout + s.limits.transfer))
 	}
-	reply, err := s.call(ctx, req.who.command(op), func() { req.share.room.ReturnAll(c) })
+	cmd := req.who.command(op)
+	cmd.Traced = traced != nil
+	reply, err := s.call(ctx, cmd, func() { req.share.room.ReturnAll(c) })
 	if err != nil {
+		traced.Refuse(&v1.Error{Code: uint32(connect.CodeOf(err))})
 		return nil, err
 	}
+	traced.End(reply)
 	if err := req.holdResult(reply.Result.SizeVT()); err != nil {
 		return nil, err
 	}

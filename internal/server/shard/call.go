@@ -107,6 +107,9 @@ func (c *Call) Finish(reply *wire.Reply) {
 	if c.request.MayHaveApplied && reply != nil && !c.holdsDespiteCopy(reply) {
 		reply = &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "the leader changed, or a message was lost; a write may or may not have landed")}
 	}
+	if c.request.Trace != nil {
+		c.request.Trace.End(reply, c.shard.clock.Now)
+	}
 	if c.origin != nil {
 		c.shard.answer(c, reply)
 		return

@@ -50,6 +50,9 @@ func outcome(failed *v1.Error) int {
 	return int(connect.CodeUnknown)
 }
 
+// OutcomeOf names an outcome as the metrics do. failed is nil for a success.
+func OutcomeOf(failed *v1.Error) string { return OutcomeName(outcome(failed)) }
+
 // OutcomeName names an index of Operations.
 func OutcomeName(outcome int) string {
 	switch {

@@ -77,6 +77,7 @@ type Command struct {
 	KeyId               uint32         `protobuf:"fixed32,125,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"` // Of the key that sent it. Whoever passes a client's command on must keep this and the scope.
 	Scope               *v1.Scope      `protobuf:"bytes,126,opt,name=scope,proto3" json:"scope,omitempty"`
 	SuspendsDescendants bool           `protobuf:"varint,81,opt,name=suspends_descendants,json=suspendsDescendants,proto3" json:"suspends_descendants,omitempty"` // With revoke_key. The actor's own key is spared.
+	Traced              bool           `protobuf:"varint,200,opt,name=traced,proto3" json:"traced,omitempty"`                                                     // The reply is to have phases. A node of 0.8.0 ignores this.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -531,6 +532,13 @@ func (x *Command) GetSuspendsDescendants() bool {
 	return false
 }
 
+func (x *Command) GetTraced() bool {
+	if x != nil {
+		return x.Traced
+	}
+	return false
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -807,6 +815,7 @@ type Reply struct {
 	Review        *ReviewReply            `protobuf:"bytes,15,opt,name=review,proto3" json:"review,omitempty"`
 	Backup        *BackupReply            `protobuf:"bytes,16,opt,name=backup,proto3" json:"backup,omitempty"`
 	Load          *NodeLoad               `protobuf:"bytes,19,opt,name=load,proto3" json:"load,omitempty"`                                            // After a Backup or a Restore.
+	Phases        []*Phase                `protobuf:"bytes,200,rep,name=phases,proto3" json:"phases,omitempty"`                                       // Of a traced command.
 	Unchanged     bool                    `protobuf:"varint,20,opt,name=unchanged,proto3" json:"unchanged,omitempty"`                                 // A write that changed nothing, as a repeat does.
 	ToSpread      *Provider               `protobuf:"bytes,40,opt,name=to_spread,json=toSpread,proto3" json:"to_spread,omitempty"`                    // After a SetProvider: every partition must log this before the client is answered.
 	Unreached     []string                `protobuf:"bytes,50,rep,name=unreached,proto3" json:"unreached,omitempty"`                                  // After a revocation: the nodes that have not stored it.
@@ -943,6 +952,13 @@ func (x *Reply) GetBackup() *BackupReply {
 func (x *Reply) GetLoad() *NodeLoad {
 	if x != nil {
 		return x.Load
+	}
+	return nil
+}
+
+func (x *Reply) GetPhases() []*Phase {
+	if x != nil {
+		return x.Phases
 	}
 	return nil
 }
@@ -1741,7 +1757,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1dintentledger/v1/standby.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x1cintentledger/v1/switch.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/feed.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\"\x86\x15\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1dintentledger/v1/standby.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x1cintentledger/v1/switch.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/feed.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\x1a\x10wire/trace.proto\"\x9f\x15\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1797,8 +1813,9 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x05actor\x18\x0e \x01(\tR\x05actor\x12\x15\n" +
 	"\x06key_id\x18} \x01(\aR\x05keyId\x12,\n" +
 	"\x05scope\x18~ \x01(\v2\x16.intentledger.v1.ScopeR\x05scope\x121\n" +
-	"\x14suspends_descendants\x18Q \x01(\bR\x13suspendsDescendantsB\x06\n" +
-	"\x04kind\"\xde\b\n" +
+	"\x14suspends_descendants\x18Q \x01(\bR\x13suspendsDescendants\x12\x17\n" +
+	"\x06traced\x18\xc8\x01 \x01(\bR\x06tracedB\x06\n" +
+	"\x04kind\"\x91\t\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +
 	"\x03ack\x18\x02 \x01(\v2\".intentledger.wire.AnnouncementAckR\x03ack\x12:\n" +
@@ -1815,7 +1832,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\bunplaced\x18\xbe\x01 \x03(\v2\x1e.intentledger.v1.UnplacedLinesR\bunplaced\x126\n" +
 	"\x06review\x18\x0f \x01(\v2\x1e.intentledger.wire.ReviewReplyR\x06review\x126\n" +
 	"\x06backup\x18\x10 \x01(\v2\x1e.intentledger.wire.BackupReplyR\x06backup\x12/\n" +
-	"\x04load\x18\x13 \x01(\v2\x1b.intentledger.wire.NodeLoadR\x04load\x12\x1c\n" +
+	"\x04load\x18\x13 \x01(\v2\x1b.intentledger.wire.NodeLoadR\x04load\x121\n" +
+	"\x06phases\x18\xc8\x01 \x03(\v2\x18.intentledger.wire.PhaseR\x06phases\x12\x1c\n" +
 	"\tunchanged\x18\x14 \x01(\bR\tunchanged\x128\n" +
 	"\tto_spread\x18( \x01(\v2\x1b.intentledger.wire.ProviderR\btoSpread\x12\x1c\n" +
 	"\tunreached\x182 \x03(\tR\tunreached\x12\x1f\n" +
@@ -1950,10 +1968,11 @@ var file_wire_command_proto_goTypes = []any{
 	(*ReviewReply)(nil),               // 50: intentledger.wire.ReviewReply
 	(*BackupReply)(nil),               // 51: intentledger.wire.BackupReply
 	(*NodeLoad)(nil),                  // 52: intentledger.wire.NodeLoad
-	(*AccountMailReply)(nil),          // 53: intentledger.wire.AccountMailReply
-	(*v1.Attempt)(nil),                // 54: intentledger.v1.Attempt
-	(*v1.Finding)(nil),                // 55: intentledger.v1.Finding
-	(*Placement)(nil),                 // 56: intentledger.wire.Placement
+	(*Phase)(nil),                     // 53: intentledger.wire.Phase
+	(*AccountMailReply)(nil),          // 54: intentledger.wire.AccountMailReply
+	(*v1.Attempt)(nil),                // 55: intentledger.v1.Attempt
+	(*v1.Finding)(nil),                // 56: intentledger.v1.Finding
+	(*Placement)(nil),                 // 57: intentledger.wire.Placement
 }
 var file_wire_command_proto_depIdxs = []int32{
 	14, // 0: intentledger.wire.Command.op:type_name -> intentledger.v1.Op
@@ -2008,18 +2027,19 @@ var file_wire_command_proto_depIdxs = []int32{
 	50, // 49: intentledger.wire.Reply.review:type_name -> intentledger.wire.ReviewReply
 	51, // 50: intentledger.wire.Reply.backup:type_name -> intentledger.wire.BackupReply
 	52, // 51: intentledger.wire.Reply.load:type_name -> intentledger.wire.NodeLoad
-	21, // 52: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
-	53, // 53: intentledger.wire.Reply.account_mail:type_name -> intentledger.wire.AccountMailReply
-	0,  // 54: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
-	54, // 55: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
-	55, // 56: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
-	10, // 57: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
-	56, // 58: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	53, // 52: intentledger.wire.Reply.phases:type_name -> intentledger.wire.Phase
+	21, // 53: intentledger.wire.Reply.to_spread:type_name -> intentledger.wire.Provider
+	54, // 54: intentledger.wire.Reply.account_mail:type_name -> intentledger.wire.AccountMailReply
+	0,  // 55: intentledger.wire.Batch.commands:type_name -> intentledger.wire.Command
+	55, // 56: intentledger.wire.Expiry.attempt:type_name -> intentledger.v1.Attempt
+	56, // 57: intentledger.wire.Settlement.finding:type_name -> intentledger.v1.Finding
+	10, // 58: intentledger.wire.Replan.targets:type_name -> intentledger.wire.Target
+	57, // 59: intentledger.wire.Relist.seen:type_name -> intentledger.wire.Placement
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_wire_command_proto_init() }
@@ -2034,6 +2054,7 @@ func file_wire_command_proto_init() {
 	file_wire_feed_proto_init()
 	file_wire_hold_proto_init()
 	file_wire_review_proto_init()
+	file_wire_trace_proto_init()
 	file_wire_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Op)(nil),
 		(*Command_Expiry)(nil),

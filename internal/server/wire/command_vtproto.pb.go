@@ -31,6 +31,7 @@ func (m *Command) CloneVT() *Command {
 	r.Actor = m.Actor
 	r.KeyId = m.KeyId
 	r.SuspendsDescendants = m.SuspendsDescendants
+	r.Traced = m.Traced
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isCommand_Kind }).CloneVT()
 	}
@@ -616,6 +617,13 @@ func (m *Reply) CloneVT() *Reply {
 		}
 		r.Unplaced = tmpContainer
 	}
+	if rhs := m.Phases; rhs != nil {
+		tmpContainer := make([]*Phase, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Phases = tmpContainer
+	}
 	if rhs := m.Unreached; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -947,6 +955,9 @@ func (this *Command) EqualVT(that *Command) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Scope, that.Scope) {
+		return false
+	}
+	if this.Traced != that.Traced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2195,6 +2206,23 @@ func (this *Reply) EqualVT(that *Reply) bool {
 			}
 		}
 	}
+	if len(this.Phases) != len(that.Phases) {
+		return false
+	}
+	for i, vx := range this.Phases {
+		vy := that.Phases[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Phase{}
+			}
+			if q == nil {
+				q = &Phase{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2603,6 +2631,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Traced {
+		i--
+		if m.Traced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Scope != nil {
 		if vtmsg, ok := interface{}(m.Scope).(interface {
@@ -3960,6 +4000,20 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Phases) > 0 {
+		for iNdEx := len(m.Phases) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Phases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.Unplaced) > 0 {
 		for iNdEx := len(m.Unplaced) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Unplaced[iNdEx]).(interface {
@@ -5040,6 +5094,9 @@ func (m *Command) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Traced {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5857,6 +5914,12 @@ func (m *Reply) SizeVT() (n int) {
 			} else {
 				l = proto.Size(e)
 			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Phases) > 0 {
+		for _, e := range m.Phases {
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -8268,6 +8331,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_Arrive{Arrive: v}
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Traced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Traced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9044,6 +9127,40 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Unplaced[len(m.Unplaced)-1]); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Phases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Phases = append(m.Phases, &Phase{})
+			if err := m.Phases[len(m.Phases)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -12869,6 +12986,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_Arrive{Arrive: v}
 			}
 			iNdEx = postIndex
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Traced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Traced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13649,6 +13786,40 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Unplaced[len(m.Unplaced)-1]); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Phases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Phases = append(m.Phases, &Phase{})
+			if err := m.Phases[len(m.Phases)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

@@ -49,9 +49,10 @@ def binary(tmp_path_factory):
 
 
 @contextmanager
-def dev_cluster(binary, folder, nodes, base=None):
+def dev_cluster(binary, folder, nodes, base=None, flags=()):
     base = base or free_ports(2 * nodes)
-    with subprocess.Popen([binary, "dev", "--dir", folder, "--nodes", str(nodes), "--base-port", str(base)]) as dev:
+    line = [binary, "dev", "--dir", folder, "--nodes", str(nodes), "--base-port", str(base), *flags]
+    with subprocess.Popen(line) as dev:
         try:
             eventually((folder / "cluster.json").exists)
             yield [f"127.0.0.1:{base + 2 * i}" for i in range(nodes)]

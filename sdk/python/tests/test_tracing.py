@@ -1,10 +1,12 @@
+import os
 import subprocess
 import sys
 import threading
 import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from conftest import eventually
+from conftest import dev_cluster, eventually
 
 import intentledger as il
 from intentledger import Intent, _tracing
@@ -99,3 +101,54 @@ def test_a_step_waits_for_an_import_that_another_thread_has_begun(tmp_path, monk
     threading.Thread(target=__import__, args=["slow_tracing"]).start()
     eventually(lambda: "slow_tracing" in sys.modules)
     assert _tracing._api().loaded
+
+
+CHECKED = """
+import asyncio, hashlib
+
+def check(claim):
+    tracer.start_span("http").end()
+    return il.Finding("exists", "found")
+
+async def check_soon(claim):
+    return check(claim)
+
+async def lose(grant):
+    raise TimeoutError(grant.token)
+
+async def main():
+    desk = il.Provider(sys.argv[1], check=check_soon if sys.argv[2] == "async" else check)
+    async with il.AsyncLedger() as ledger:
+        await ledger.set_provider(desk)
+        await ledger.serve(desk)
+        async with await ledger.begin(sys.argv[1], "ticket") as attempt:
+            return (await attempt.perform(il.Intent("ticket"), lose, provider=desk, request="help")).claim
+
+claim = asyncio.run(main())
+spans = {span.name: span for span in exporter.get_finished_spans()}
+chore, perform = spans["intentledger.chore.check"], spans["intentledger.perform"]
+assert chore.context.trace_id == perform.context.trace_id and spans["http"].parent.span_id == chore.context.span_id
+assert f"{chore.parent.span_id:016x}" == hashlib.sha256(claim.token.encode()).hexdigest()[:16]
+assert chore.attributes["intentledger.outcome"] == "exists" and chore.attributes["intentledger.token"] == claim.token
+print(f"{perform.context.span_id:016x} {chore.parent.span_id:016x}")
+"""
+
+
+@pytest.mark.parametrize("check", ["blocking", "async"])
+def test_a_node_and_a_check_join_the_callers_trace(binary, tmp_path, task, check):
+    received = bytearray()
+
+    class Collector(BaseHTTPRequestHandler):
+        def do_POST(self):
+            received.extend(self.rfile.read(int(self.headers["content-length"])))
+            self.send_response(200)
+            self.end_headers()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Collector) as collector:
+        threading.Thread(target=collector.serve_forever, daemon=True).start()
+        flags = ["--traces-to", f"http://127.0.0.1:{collector.server_port}"]
+        with dev_cluster(binary, tmp_path, 1, flags=flags) as addresses:
+            program = [sys.executable, "-c", TRACER + CHECKED, task, check]
+            ids = subprocess.check_output(program, env=os.environ | {"INTENTLEDGER_ADDR": addresses[0]}, text=True)
+            eventually(lambda: all(bytes.fromhex(each) in received for each in ids.split()))
+        collector.shutdown()

@@ -125,7 +125,10 @@ class _CoreThread:
             post(_End(failure=Ended("the client is closed")))
             return
         job = Job(self._cluster, self._renewer, scope, post, self._observer)
-        self._jobs[scope] = self.loop.create_task(self._see_through(work, job), context=contextvars.Context())
+        context = contextvars.Context()
+        if scope.waits is not None:
+            context.run(_tracing.traceparent.set, scope.waits.traceparent)
+        self._jobs[scope] = self.loop.create_task(self._see_through(work, job), context=context)
 
     async def _see_through(self, work: Work[Any], job: Job) -> None:
         try:

@@ -1,10 +1,12 @@
 """OpenTelemetry spans, if the application has a tracer. This never imports the package: one that traces already has."""
 
+import hashlib
 import importlib
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
 
@@ -69,6 +71,7 @@ class Waits:
 
     def __init__(self) -> None:
         self.task = self.step = ""
+        self.traceparent = _traceparent()
         self._waits: dict[str, _Waited] = {}
         self.under_way: list[_Waited] | None = None
         """None while the ledger has not said what is in the way."""
@@ -88,14 +91,54 @@ class Waits:
         for wait in list(self._waits.values()):
             claim = wait.claim
             started = _api().get_tracer("intentledger").start_span("intentledger.wait", start_time=wait.began)
-            about = {
-                "token": claim.token,
-                "kind": claim.intent.kind,
-                "provider": claim.provider,
-                "claim_step": claim.step,
-            }
-            TraceSpan(started).set(task=self.task, step=self.step, **about)
+            TraceSpan(started).set(task=self.task, step=self.step, **_about(claim))
             started.end(wait.ended)
+
+
+def _about(claim: Claim) -> dict[str, str]:
+    return {"token": claim.token, "kind": claim.intent.kind, "provider": claim.provider, "claim_step": claim.step}
+
+
+traceparent: ContextVar[str] = ContextVar("intentledger.traceparent", default="")
+"""In the core: what has a node emit spans under the caller's. It is empty unless that is sampled."""
+
+
+def _traceparent() -> str:
+    current = _api().get_current_span().get_span_context()
+    return f"00-{current.trace_id:032x}-{current.span_id:016x}-01" if current.trace_flags.sampled else ""
+
+
+class ChoreSpans:
+    """A span for each claim of a check or a cancel, in the trace that made the claim."""
+
+    def __init__(self, name: str, claims: Sequence[Claim]) -> None:
+        self._spans = [_start_under(c, name) if c.trace_id and is_on() else None for c in claims]
+
+    def current(self) -> AbstractContextManager[object]:
+        """Makes the span current if there is only one claim, on whichever thread or task enters it."""
+        if len(self._spans) != 1 or self._spans[0] is None:
+            return nullcontext()
+        entered: AbstractContextManager[object] = _api().use_span(
+            self._spans[0], record_exception=False, set_status_on_exception=False
+        )
+        return entered
+
+    def end(self, index: int, outcome: str, failed: bool) -> None:
+        if (started := self._spans[index]) is not None:
+            TraceSpan(started).set(outcome=outcome)
+            if failed:
+                started.set_status(_api().StatusCode.ERROR, "error")
+            started.end()
+
+
+def _start_under(claim: Claim, name: str) -> Any:
+    """The parent is the span that a node has emitted for the claim, whose id is made from the token."""
+    api, span_id = _api(), int.from_bytes(hashlib.sha256(claim.token.encode()).digest()[:8])
+    made = api.SpanContext(int(claim.trace_id, 16), span_id, True, api.TraceFlags(api.TraceFlags.SAMPLED))
+    under = api.set_span_in_context(api.NonRecordingSpan(made))
+    started = api.get_tracer("intentledger").start_span(f"intentledger.chore.{name}", under)
+    TraceSpan(started).set(task=claim.task, **_about(claim))
+    return started
 
 
 @dataclass

@@ -15,6 +15,7 @@ from protobuf import Message
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import stream_pb as wire
 from .._settings import Address, Settings, session_to_resume
+from .._tracing import traceparent
 from ..errors import Denied
 from .scope import in_thread
 
@@ -67,7 +68,8 @@ class Http:
     async def call(self, service: str, request: Message[Any], response: type[Message[Any]]) -> Any:
         """Returns the response or an Error."""
         procedure = f"{service}/{type(request).__name__.removesuffix('Request')}"
-        status, body, connection = await self._post(procedure, _UNARY, request.to_binary())
+        headers = [*_UNARY, ("traceparent", parent)] if (parent := traceparent.get()) else _UNARY
+        status, body, connection = await self._post(procedure, headers, request.to_binary())
         if tls := connection.writer.get_extra_info("ssl_object"):  # Its ticket has come before the answer.
             self._settings.sessions[self._address] = tls.session
         if connection.http.their_state is h11.DONE:

@@ -15,6 +15,7 @@ from protobuf import Message, Oneof
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._gen.intentledger.v1 import stream_pb as wire
 from .._settings import Address, Settings
+from .._tracing import traceparent
 from ..errors import Denied, LedgerError, Unavailable
 from .http import READ_BYTES, UNAVAILABLE, Connection, Http, error_from
 from .scope import spawn
@@ -32,7 +33,7 @@ _ASIDE_FOR = 3.0  # How long a silent link is kept, in case its node is only slo
 _OnUp = Callable[[wire.GetRoutesResponse], None]
 _Unsent = tuple[wire.Op, int, int]  # With its size, and how often it has failed.
 # An operation's field in Op, by the type of its request.
-_FIELDS = {field.value.message.name: field.name for field in wire.Op.desc().fields if field.name != "id"}  # type: ignore[union-attr]
+_FIELDS = {field.value.message.name: field.name for field in wire.Op.desc().oneofs[0].fields}  # type: ignore[union-attr]
 _HEADER, _LAST_MESSAGE = struct.Struct(">BI"), 2  # A message's flags and length.
 _DENIALS = 7, 16  # By gRPC status code.
 
@@ -171,6 +172,8 @@ class Link:
         if not (field and self._streams):
             return await self._call("Ledger" if field else "Review", request, response, deadline, failures), None
         op = wire.Op(id=next(self._ids), request=Oneof(field, request))  # type: ignore[arg-type]
+        if parent := traceparent.get():
+            op.traceparent = parent
         answer: asyncio.Future[wire.Result | None] = asyncio.Future()
         now = time.monotonic()
         if self._silent_from > now or not (self._waiting or self.silent):  # It ends any quiet time.

@@ -16,6 +16,7 @@ from .._clock import now
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim
 from .._provider import Finding, Provider, finding_message, remember, traits_of
+from .._tracing import ChoreSpans
 from .._values import MAX_PAYLOAD
 from ..checks import opaque
 from ..errors import Invalid, LedgerError, NotFound, Unavailable
@@ -145,17 +146,19 @@ class Server:
         claims = [Claim(c.claim, born=batch.polled - c.age_ms / 1000, for_check=checking) for c in chores]
         present = time.time() + self._traits.future_tolerance
         answers = [Finding("unknown")] * len(chores)
+        spans, failed = ChoreSpans(kind.name.lower(), claims), False
         try:
             if checking and p.check_batch is not None:
-                got = list(await self._run(batch, p.check_batch, claims))
+                got = list(await self._run(batch, p.check_batch, claims, spans))
                 if len(got) != len(claims):
                     raise Invalid(f"{len(got)} findings for {len(claims)} claims")
                 answers = got
             elif (function := p.check if checking else p.cancel) is not None:
-                answers = [await self._run(batch, function, claims[0])]
+                answers = [await self._run(batch, function, claims[0], spans)]
         except Exception as e:
+            failed = True
             self._warn(f"the {kind.name.lower()} of {claims[0].token} failed, and will be repeated", e)
-        findings = []
+        findings: list[pb.Finding] = []
         for chore, claim, answer in zip(chores, claims, answers, strict=True):
             try:
                 if not isinstance(answer, Finding) or answer.outcome not in _ANSWERS[kind]:
@@ -165,7 +168,9 @@ class Server:
                     self._withhold_verdict(finding, claim)
                 if answer.outcome == "cancelled" and chore.claim is not None and chore.claim.amended:
                     finding.covers_amendments = answer.covers_amendments or claim._amended_was_read
+                spans.end(len(findings), answer.outcome, failed)
             except Invalid as e:
+                spans.end(len(findings), "unknown", True)
                 self._warn(f"the answer about {claim.token} does not fit", e)
                 finding = finding_message(claim.task, claim.token, Finding("unknown"))
             finding.chore_id, finding.stamped_in_future = chore.id, claim.claimed_at > present
@@ -181,15 +186,20 @@ class Server:
             advice = 'return Finding("confirmed", receipt) once it is final, and Pending(receipt) until then'
             self._warn(f"{claim.token} stays pending, since its check gave no verdict", Invalid(advice))
 
-    async def _run(self, batch: _Batch, function: Callable[[Any], Any], argument: Any) -> Any:
+    async def _run(self, batch: _Batch, function: Callable[[Any], Any], argument: Any, spans: ChoreSpans) -> Any:
+        def call() -> Any:
+            with spans.current():
+                return function(argument)
+
         async with asyncio.timeout(self._provider.timeout):
             if inspect.iscoroutinefunction(function):
                 result = function(argument)
             else:
-                batch.threads.append(in_thread(function, argument))
+                batch.threads.append(in_thread(call))
                 result = await asyncio.wrap_future(batch.threads[-1])
             if inspect.isawaitable(result) and self._user_loop is not None:
-                running = asyncio.wrap_future(asyncio.run_coroutine_threadsafe(_awaited(result), self._user_loop))
+                awaited = _awaited(result, spans)
+                running = asyncio.wrap_future(asyncio.run_coroutine_threadsafe(awaited, self._user_loop))
                 try:
                     await asyncio.wait([running])
                 finally:
@@ -219,5 +229,6 @@ class Server:
             _log.warning("provider %r: %s: %r", self._provider.name, what, error)
 
 
-async def _awaited(result: Awaitable[Any]) -> Any:
-    return await result
+async def _awaited(result: Awaitable[Any], spans: ChoreSpans) -> Any:
+    with spans.current():
+        return await result
