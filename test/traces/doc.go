@@ -1,2 +1,2 @@
-// Package traces reads the spans of real nodes as a collector does.
+// Package traces reads the spans of real nodes as a collector does. See docs/tracing.md.
 package traces

@@ -11,6 +11,7 @@ import { onAbort, type Signal, Stop } from "./signals.js";
 import { Table } from "./table.js";
 import { batching, type LeaseOrder, type Notice, type Question, type Reply, type Request, type Settings } from "./thread/messages.js";
 import { encodeOp, type OpInit } from "./thread/op.js";
+import { traceparent } from "./tracing.js";
 import { Wire } from "./wire.js";
 
 export type Method = OpInit["case"];
@@ -75,7 +76,7 @@ export class Bridge {
    * without one, and a write may then land at any later time.
    */
   async send<M extends Method>(method: M, value: RequestOf<M>, options: SendOptions = {}): Promise<ResponseOf<M> | LedgerError> {
-    const op = encodeOp({ case: method, value } as OpInit);
+    const op = encodeOp({ case: method, value } as OpInit, traceparent());
     const { result } = answered(await this.#request({ kind: "send", id: ++this.#lastId, op, lease: options.lease, elsewhere: options.elsewhere }, options), options);
     const response = result && results.decode(result).response;
     if (response?.case !== "error") return response?.value as never;

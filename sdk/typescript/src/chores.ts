@@ -9,6 +9,7 @@ import { type Finding, isBare, kindsOfChecks, opaqueChecks, type Provider, wireF
 import { fetchReceipts } from "./receipts.js";
 import { attend, beginBatch, restIfDue } from "./rest.js";
 import { abortable, follow, ignore, lingering, now, sleep, within } from "./signals.js";
+import { ChoreSpans } from "./tracing.js";
 import { MIN_ROUND_MS } from "./wait.js";
 
 // An idle worker keeps IDLE_POLLS parked. It adds one for each batch in progress, so in a
@@ -173,22 +174,27 @@ export class ChoreWorker {
       return withAge(claim, chore, polledAt, handWritten);
     });
     const what = checking ? "a check" : "a cancel";
+    const spans = new ChoreSpans(checking ? "check" : "cancel", claims);
+    let failed = false;
     const answers = await within(this.#limits.timeoutMs, this.#stop.signal, async (signal) => {
       for (const { claim } of chores) await fetchReceipts(this.#bridge, claim, signal);
-      return abortable(this.#ask(checking, claims, signal.native), signal);
+      return abortable(spans.within(() => this.#ask(checking, claims, signal.native)), signal);
     }).catch((error: unknown) => {
-      if (!(error instanceof Throttled)) this.#warn(what, error);
+      failed = !(error instanceof Throttled);
+      if (failed) this.#warn(what, error);
       return claims.map((): Finding => ({ outcome: error instanceof Throttled ? "throttled" : "unknown" }));
     });
     return claims.map(({ task, token, pending }, i) => {
       const about = { task, token, choreId: chores[i]?.id ?? "", stampedInFuture: inFuture[i] === true, noCheck };
       try {
         const finding = { ...about, ...wireFinding(codec, answers[i], checking ? CHECK_OUTCOMES : CANCEL_OUTCOMES) };
+        spans.end(i, Outcome[finding.outcome].toLowerCase(), failed);
         if (!isBare(answers[i])) return finding;
         if (pending) this.#warn(`${what} of ${token}`, STILL_PENDING);
         // The effect may also have become pending since this chore was handed out.
         return { ...finding, pending, receiptOnly: true };
       } catch (error) {
+        spans.end(i, "unknown", true);
         this.#warn(`${what} of ${token}`, error);
         return { ...about, outcome: Outcome.UNKNOWN };
       }

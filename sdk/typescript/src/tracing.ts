@@ -1,11 +1,14 @@
 // OpenTelemetry spans, if the application has registered a tracer provider. The API package is never loaded:
 // every copy of it keeps the provider under one global symbol, so that copies can share it.
-import type { Span, SpanStatusCode, Tracer, TracerProvider } from "@opentelemetry/api";
+import { createHash } from "node:crypto";
+import type { Context, ContextManager, Span, SpanStatusCode, Tracer, TracerProvider } from "@opentelemetry/api";
 import type { Claim } from "./claim.js";
 import { LedgerError } from "./errors.js";
 import type { Life } from "./life.js";
 
 const REGISTRY = Symbol.for("opentelemetry.js.api.1");
+const SPAN_KEY = Symbol.for("OpenTelemetry Context Key SPAN");
+const SAMPLED = 1;
 // eslint-disable-next-line @typescript-eslint/no-unsafe-enum-assignment -- To name the member would load the package.
 const STATUS_ERROR: SpanStatusCode.ERROR = 2;
 
@@ -17,9 +20,50 @@ export interface TraceSpan {
 
 const UNTRACED: TraceSpan = { traceId: "", set: () => undefined };
 
+const registry = () => Reflect.get(globalThis, REGISTRY) as { trace?: TracerProvider; context?: ContextManager } | undefined;
+
 function tracer(): Tracer | undefined {
-  return (Reflect.get(globalThis, REGISTRY) as { trace?: TracerProvider } | undefined)?.trace?.getTracer("intentledger");
+  return registry()?.trace?.getTracer("intentledger");
 }
+
+/** What has a node emit spans under the caller's. There is none unless that is sampled. */
+export function traceparent(): string | undefined {
+  const current = (registry()?.context?.active().getValue(SPAN_KEY) as Span | undefined)?.spanContext();
+  return current && current.traceFlags & SAMPLED ? `00-${current.traceId}-${current.spanId}-01`.toLowerCase() : undefined;
+}
+
+/** A span for each claim of a check or a cancel, in the trace that made the claim. */
+export class ChoreSpans {
+  readonly #spans: (Span | undefined)[];
+
+  constructor(name: string, claims: readonly Claim[]) {
+    const outside = registry()?.context?.active();
+    this.#spans = claims.map((claim) => (outside && claim.traceId ? startUnder(claim, name, outside) : undefined));
+  }
+
+  /** Runs work in the span, if there is only one claim. */
+  within<T>(work: () => T): T {
+    const [span, manager] = [this.#spans.length === 1 && this.#spans[0], registry()?.context];
+    return span && manager ? manager.with(manager.active().setValue(SPAN_KEY, span), work) : work();
+  }
+
+  end(index: number, outcome: string, failed: boolean): void {
+    const span = this.#spans[index];
+    span?.setAttribute("intentledger.outcome", outcome);
+    if (failed) span?.setStatus({ code: STATUS_ERROR, message: "error" });
+    span?.end();
+  }
+}
+
+/** The parent is the span that a node has emitted for the claim, whose id is made from the token. */
+function startUnder(claim: Claim, name: string, outside: Context): Span | undefined {
+  const made = { traceId: claim.traceId, spanId: createHash("sha256").update(claim.token).digest("hex").slice(0, 16), traceFlags: SAMPLED, isRemote: true };
+  const span = tracer()?.startSpan(`intentledger.chore.${name}`, {}, outside.setValue(SPAN_KEY, { spanContext: () => made }));
+  if (span) traceSpanOf(span).set({ task: claim.task, ...about(claim) });
+  return span;
+}
+
+const about = ({ token, intent, provider, step }: Claim) => ({ token, kind: intent.kind, provider, claim_step: step });
 
 /** Runs work in a span, so that a provider call's own spans are its children. */
 export function traced<T>(name: string, life: Life, work: (span: TraceSpan) => Promise<T>): Promise<T> {
@@ -63,10 +107,10 @@ export class WaitSpans {
       this.#open.delete(token);
     }
     const { task, step } = this.life.ref;
-    for (const { token, intent, provider, step: claimStep } of claims.filter((claim) => !this.#open.has(claim.token))) {
+    for (const claim of claims.filter(({ token }) => !this.#open.has(token))) {
       const span = this.#tracer.startSpan("intentledger.wait");
-      traceSpanOf(span).set({ task, step, token, kind: intent.kind, provider, claim_step: claimStep });
-      this.#open.set(token, span);
+      traceSpanOf(span).set({ task, step, ...about(claim) });
+      this.#open.set(claim.token, span);
     }
   }
 }

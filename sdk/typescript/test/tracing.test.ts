@@ -1,8 +1,18 @@
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { createHash } from "node:crypto";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { context, propagation, SpanStatusCode, trace } from "@opentelemetry/api";
 import { InMemorySpanExporter, NodeTracerProvider, SimpleSpanProcessor } from "@opentelemetry/sdk-trace-node";
-import type { Grant, LedgerError } from "intentledger";
+import { type Grant, Ledger, type LedgerError } from "intentledger";
+import { binary, eventually, freeAddr } from "./cluster.js";
 import { fixture } from "./hotel.js";
 
 const { ledger, trip } = await fixture();
@@ -54,12 +64,42 @@ for (const waiter of ["hotel", "refund"]) {
   });
 }
 
-test("a check runs in no caller's trace", async () => {
-  new NodeTracerProvider().register();
+test("a check runs under its claim, and has nothing else of the caller that began to serve it", async () => {
   const { hotel, step, stay } = await trip();
   const seen: unknown[] = [];
   const provider = { name: hotel.name, check: () => (seen.push(trace.getActiveSpan(), propagation.getActiveBaggage()), { outcome: "exists", receipt: "found" } as const) };
   const ada = propagation.setBaggage(context.active(), propagation.createBaggage({ customer: { value: "ada" } }));
-  await context.with(ada, () => ledger.run(step, (attempt) => attempt.perform({ ...stay, provider, call: (grant) => hotel.book(grant).then(() => Promise.reject(new Error("lost"))) })));
-  assert.deepEqual(seen, [undefined, undefined]);
+  const lost = { ...stay, provider, call: (grant: Grant) => hotel.book(grant).then(() => Promise.reject(new Error("lost"))) };
+  await context.with(ada, () => ledger.perform(step, lost));
+  const [{ claim } = assert.fail("no effect")] = await ledger.effects(step.task);
+  const check = exporter.getFinishedSpans().find(({ name }) => name === "intentledger.chore.check");
+  assert.ok(check);
+  assert.deepEqual(seen, [check, undefined]);
+  assert.deepEqual(
+    [check.spanContext().traceId, check.parentSpanContext?.spanId, check.attributes["intentledger.token"], check.attributes["intentledger.outcome"]],
+    [claim.traceId, createHash("sha256").update(claim.token).digest("hex").slice(0, 16), claim.token, "exists"],
+  );
+});
+
+test("a node's spans join the caller's", async (t) => {
+  let received = Buffer.alloc(0);
+  const collector = createServer((request, response) => void buffer(request).then((body) => ((received = Buffer.concat([received, body])), response.end())));
+  await once(collector.listen(0, "127.0.0.1"), "listening");
+  const [dir, addr] = [mkdtempSync(join(tmpdir(), "intentledger-traces-")), await freeAddr()];
+  const dev = spawn(binary, ["dev", "--dir", dir, "--nodes", "1", "--base-port", addr.replace(/.*:/, ""), "--traces-to", `http://127.0.0.1:${(collector.address() as AddressInfo).port}`]);
+  const traced = new Ledger({ addrs: [addr] });
+  t.after(async () => {
+    await traced.close();
+    dev.kill();
+    await once(dev, "exit");
+    collector.close();
+    rmSync(dir, { recursive: true });
+  });
+  await eventually(() => existsSync(join(dir, "cluster.json")));
+  await traced.setProvider({ name: "desk" });
+  exporter.reset();
+  await traced.run({ task: "order", step: "ticket" }, (attempt) => attempt.perform({ intent: { kind: "ticket" }, provider: "desk", request: "help", call: () => "made" }));
+  const callers = exporter.getFinishedSpans().map((span) => Buffer.from(span.spanContext().spanId, "hex"));
+  assert.equal(callers.length, 3);
+  await eventually(() => callers.every((id) => received.includes(id)));
 });

@@ -82,8 +82,9 @@ export class Http {
   }
 
   /** Returns the response or an Error message. */
-  async call(method: DescMethod, request: Message, signal?: AbortSignal): Promise<Message> {
-    const sent = this.#post(`${method.parent.typeName}/${method.name}`, { "content-type": "application/proto" }, signal).end(toBinary(method.input, request));
+  async call(method: DescMethod, request: Message, signal?: AbortSignal, traceparent?: string): Promise<Message> {
+    const headers = { "content-type": "application/proto", ...(traceparent && { traceparent }) };
+    const sent = this.#post(`${method.parent.typeName}/${method.name}`, headers, signal).end(toBinary(method.input, request));
     const [response] = (await once(sent, "response")) as [http.IncomingMessage];
     const body = await buffer(response);
     if (body.includes("HTTP request to an HTTPS server") && response.statusCode === 400 && !response.headers["content-type"]) {

@@ -126,10 +126,10 @@ export class Link {
   }
 
   /** Makes a call of its own, which has no heartbeats. It returns the response or an Error message. */
-  async call(method: DescMethod, request: Message, signal?: Signal): Promise<Message | undefined> {
+  async call(method: DescMethod, request: Message, signal?: Signal, traceparent?: string): Promise<Message | undefined> {
     const limitMs = PROBE_TIMEOUT_MS + this.settings.silenceMs + ((request as { waitMs?: number }).waitMs ?? 0);
     const failure = (error: unknown) => create(ErrorSchema, { code: CODES.unavailable, message: classify(this.addr, error).message });
-    const answer = await within(limitMs, signal, async ({ native }) => this.#http?.call(method, request, native).catch(failure));
+    const answer = await within(limitMs, signal, async ({ native }) => this.#http?.call(method, request, native, traceparent).catch(failure));
     if (isMessage(answer, ErrorSchema) && answer.code === CODES.unavailable && answer.message.startsWith("MOVED:")) this.fail(answer); // The next dial is told where to.
     return answer;
   }
@@ -137,7 +137,7 @@ export class Link {
   /** Behind a proxy that passes no upgrades, each operation is such a call. */
   async #exchangeAlone(op: EncodedOp, signal: Signal): Promise<EncodedResult | undefined> {
     const request = requestOf(op);
-    const value = request.case && (await this.call(Ledger.method[request.case], request.value, signal));
+    const value = request.case && (await this.call(Ledger.method[request.case], request.value, signal, op.traceparent));
     return signal.aborted ? undefined : encodeResult(create(ResultSchema, { response: { case: isMessage(value, ErrorSchema) ? "error" : request.case, value } as Result["response"] }));
   }
 

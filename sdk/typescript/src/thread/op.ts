@@ -11,6 +11,7 @@ export interface EncodedOp {
   /** The name whose partition serves it. */
   task: string | undefined;
   waitMs: number;
+  traceparent?: string;
   /** An Op with no id. */
   bytes: Uint8Array;
 }
@@ -29,10 +30,10 @@ function isInHead({ parent, oneof, localName }: DescField): boolean {
   return parent !== BeginResponseSchema || localName === "attempt";
 }
 
-export function encodeOp(request: OpInit): EncodedOp {
+export function encodeOp(request: OpInit, traceparent?: string): EncodedOp {
   const { task, provider, attempt, claims, waitMs = 0 } = request.value as Routing;
   const name = request.case === "pollChores" ? provider : (task ?? (attempt ?? claims?.[0]?.attempt)?.task);
-  return { method: request.case, task: name, waitMs, bytes: ops.encode({ request }) };
+  return { method: request.case, task: name, waitMs, traceparent, bytes: ops.encode(traceparent ? { request, traceparent } : { request }) };
 }
 
 interface Routing {
