@@ -159,6 +159,14 @@ groups:
           summary: "Replicas on {{ $labels.instance }} have not taken full part for 15 minutes."
           action: intentledger status says what each waits for. See docs/recovery.md.
 
+      - alert: IntentledgerNodeCannotRejoin
+        expr: intentledger_replicas_waiting > 0 and on () max(intentledger_partitions) - sum(intentledger_partitions_led) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Partitions are down, and {{ $labels.instance }} may not vote in them. After a reboot, it cannot show that its disk is not an old copy."
+          action: Bring the missing node back, or see "A reboot beside a lost node" in docs/recovery.md.
+
       - alert: IntentledgerLeadersFlap
         expr: sum(increase(intentledger_elections_won_total[10m])) > 3 * max(intentledger_partitions)
         for: 10m
@@ -251,7 +259,8 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} turns new attempts away: it is overloaded, or a node is short of memory."
+          summary: "{{ $labels.instance }} turns new attempts away: it is overloaded, or a node is short of memory or of room on its disk."
+          action: Work under way goes on, and the backlog follows. If this lasts, see "Overload" in docs/operations.md.
 
       - alert: IntentledgerCertificateExpiring
         expr: >-

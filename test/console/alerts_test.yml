@@ -31,7 +31,7 @@ tests:
       - { expr: "count_over_time(ALERTS[30m])", eval_time: 30m, exp_samples: [] }
       - expr: count(ALERTS{alertstate="firing", alertname!="IntentledgerAllNodesDown"})
         eval_time: 60m
-        exp_samples: [{ value: 15 }]
+        exp_samples: [{ value: 16 }]
       - expr: count(ALERTS{alertstate="firing", alertname="IntentledgerAllNodesDown"})
         eval_time: 65m
         exp_samples: [{ value: 1 }]
@@ -177,3 +177,29 @@ tests:
           - { labels: '{alertname="IntentledgerDiskIsFillingUp", instance="b"}', value: 1 }
           - { labels: '{alertname="IntentledgerDiskIsFillingUp", instance="c"}', value: 1 }
           - { labels: '{alertname="IntentledgerDiskIsFull", instance="c"}', value: 1 }
+  - interval: 1m
+    input_series:
+      # Each fault names its node or provider. The one sick minute of "brief" is no alert.
+      - { series: 'up{job="intentledger", instance="a"}', values: 1x20 }
+      - { series: 'intentledger_sick{instance="lossy", cause="packet_loss"}', values: 0x5 1x15 }
+      - { series: 'intentledger_sick{instance="starved", cause="cpu"}', values: 0x5 1 0 0 1 0 0 1 0 0 1 0 0 1 0 0 }
+      - { series: 'intentledger_sick{instance="brief", cause="cpu"}', values: 0x12 1 0x7 }
+      - { series: 'intentledger_held_up_ratio{instance="stalling", cause="disk"}', values: 0x5 0.11x15 }
+      - { series: 'intentledger_disk_short{instance="full"}', values: 0x5 1x15 }
+      - { series: 'intentledger_attempts_shed_total{instance="surging"}', values: 0x5 100+100x15 }
+      - { series: 'intentledger_provider_outage_seconds{instance="a", provider="air"}', values: 0x5 60+60x15 }
+      - { series: 'intentledger_replicas_waiting{instance="rebooted"}', values: 0x10 4x10 }
+      - { series: 'intentledger_partitions{instance="a"}', values: 4x20 }
+      - { series: 'intentledger_partitions_led{instance="a"}', values: 4x10 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname, instance, cause, provider) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="IntentledgerNodeIsSick", instance="lossy", cause="packet_loss"}', value: 1 }
+          - { labels: '{alertname="IntentledgerNodeIsSick", instance="starved", cause="cpu"}', value: 1 }
+          - { labels: '{alertname="IntentledgerSlowDisk", instance="stalling"}', value: 1 }
+          - { labels: '{alertname="IntentledgerDiskIsFull", instance="full"}', value: 1 }
+          - { labels: '{alertname="IntentledgerSheddingAttempts", instance="surging"}', value: 1 }
+          - { labels: '{alertname="IntentledgerProviderDown", provider="air"}', value: 1 }
+          - { labels: '{alertname="IntentledgerNodeCannotRejoin", instance="rebooted"}', value: 1 }
+          - { labels: '{alertname="IntentledgerPartitionsDown"}', value: 1 }
