@@ -1,6 +1,6 @@
 # See docs/deployment.md.
 
-# Required: the image that you have pushed, with its tag. See docs/deployment.md.
+# Required: the image that you have pushed, with its tag. See docs/installing.md.
 image: ""
 imagePullSecrets: []
 

@@ -63,7 +63,7 @@ func newApp(t *testing.T, nodes int, transport client.Transport) *app {
 
 // request begins a trace.
 func (a *app) request() (ctx context.Context, id string) {
-	ctx, root := a.tracers.Tracer("app").Start(a.t.Context(), "intentledger.request")
+	ctx, root := a.tracers.Tracer("app").Start(a.t.Context(), "request")
 	return ctx, root.SpanContext().TraceID().String()
 }
 
@@ -96,8 +96,7 @@ func TestANodesSpansLieUnderTheCallersAndHoldNoPayload(t *testing.T) {
 			a := newApp(t, 1, transport)
 			ctx, id := a.request()
 			must(t, pay(ctx, a.Client, "order-1"))
-			trace.SpanFromContext(ctx).End()
-			for method, caller := range map[string]string{"Begin": "request", "Claim": "perform", "Commit": "perform", "Finish": "finish"} {
+			for method, caller := range map[string]string{"Begin": "begin", "Claim": "perform", "Commit": "perform", "Finish": "finish"} {
 				served := a.named(id, "node."+method)
 				served.want(t, "task", "order-1", "step", "refund", "namespace", "default", "outcome", "ok", "service.instance.id", "n0")
 				if parent := a.parentOf(served); parent.name != "intentledger."+caller || served.start.Before(parent.start) || served.end.After(parent.end) {

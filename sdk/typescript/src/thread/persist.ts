@@ -86,7 +86,7 @@ async function retry(cluster: Cluster, settings: Settings, op: EncodedOp, signal
 /** Takes the time spent off a request's wait, which would otherwise start again at each node. A poll spends nobody's patience. */
 function withWaitUntil(op: EncodedOp, until: number): EncodedOp {
   if (op.waitMs === 0 || op.method === "pollChores") return op;
-  return encodeOp({ case: op.method, value: { ...requestOf(op).value, waitMs: Math.max(Math.floor(until - now()), 0) } } as OpInit);
+  return encodeOp({ case: op.method, value: { ...requestOf(op).value, waitMs: Math.max(Math.floor(until - now()), 0) } } as OpInit, op.traceparent);
 }
 
 /** Counts nested messages, and the entries of lists and maps, as a node does. */
