@@ -22,7 +22,7 @@ var (
 	// ErrUnresolved means that a claim's outcome must be settled first.
 	ErrUnresolved = errors.New("a claim is unresolved")
 	// ErrParked is an ErrUnresolved that outlasted the step's whole Patience with a claim
-	// still in doubt: no check has been able to tell whether its provider acted.
+	// still in doubt: no check has been able to tell whether its provider acted. It comes at once if the provider's worker has no check.
 	ErrParked = errors.New("the step is parked behind a claim in doubt")
 	// ErrConflict means that overlapping claims hold the slot, or that the request does
 	// not fit the state of its claim or task, or that another step has already replaced the
@@ -161,6 +161,8 @@ func errorName(err error) string {
 
 func (e *Error) Error() string {
 	switch {
+	case e.parked && slices.ContainsFunc(e.Claims, (*Claim).GetNoCheck):
+		return "parked: " + e.Message + ". Its provider has no check, so a person must settle it: see intentledger claims"
 	case e.parked && slices.ContainsFunc(e.Claims, (*Claim).GetTokenUnread):
 		return "parked: " + e.Message + ". Its call may have gone without its token, so a person must settle it: see intentledger claims. " +
 			"To avoid this, set Provider.NeedsToken if every call carries its token, or return Declined from a Call that sent nothing"

@@ -169,7 +169,7 @@ func TestNoCallIsMadeOnALeaseThatMayHaveRunOut(t *testing.T) {
 			want := map[string]error{"fenced": client.ErrFenced, "unknown": context.DeadlineExceeded}[verdict]
 			equal(t, "error is as expected", errors.Is(err, want), true)
 			equal(t, "called", called, verdict == "alive")
-			equal(t, "grant declined", declined.Load(), verdict == "unknown")
+			equal(t, "grant declined", declined.Load(), verdict != "alive") // Even a fenced one, which the ledger may have assumed.
 		})
 	}
 }

@@ -52,7 +52,7 @@ func (c *core) earlyClaim(ctx context.Context, s *Step, e *Effect) (claim, compa
 	if e.Price != nil {
 		req.Dry = &v1.DryRun{NeedsOnly: true}
 	}
-	if e.Before != nil || e.Price != nil {
+	if e.Before != nil || e.Price != nil || len(e.After) > 0 { // An older node would ignore its order.
 		return nil, req
 	}
 	return req, nil

@@ -51,6 +51,17 @@ func CancelKey(c *Claim) string {
 	return fmt.Sprintf("%s-cancel-%d", c.GetToken(), c.GetPart().GetFailedCancels())
 }
 
+// IfUnknown is a provider's standing order for calls in doubt.
+type IfUnknown = v1.IfUnknown
+
+const (
+	// AskPerson leaves the claim to Client.Settle. Once a worker has said that it has no check, callers get ErrParked at once.
+	AskPerson = v1.IfUnknown_IF_UNKNOWN_UNSPECIFIED
+	// AssumeDone counts the call as made, so it may be lost, and is never sent twice. The effect then has Claim.Assumed, and no
+	// receipt. It never applies to a call with an amount, a purpose, a budget or an account.
+	AssumeDone = v1.IfUnknown_IF_UNKNOWN_ASSUME_DONE
+)
+
 // Provider describes an outside system that effects are made at. SetProvider gives its
 // settings to the cluster, and Serve runs its functions.
 type Provider struct {
@@ -98,6 +109,11 @@ type Provider struct {
 	// NothingToUndo says that its effects, such as mails, need no cancel function. Without either, a close that
 	// cancels a task lists them for a person.
 	NothingToUndo bool
+	// IfLeftOut is Keep if a retry need not account for an earlier attempt's effects here, as when a list of recipients
+	// has changed. It needs NothingToUndo. An effect that is left out is listed if another attempt sent one of its kind.
+	IfLeftOut Policy
+	// IfUnknown says what becomes of a call in doubt, at a provider that has no check.
+	IfUnknown IfUnknown
 	// CancelsAmendments says that the cancel function also undoes all that a claim's Amended lists: for a sale,
 	// it refunds Part.Paid and releases Part.Held. Without
 	// it the function is not given an amended effect, whose cancellation is then ErrKept.
@@ -123,6 +139,12 @@ func (p *Provider) validate() error {
 	}
 	if p.NothingToUndo && (p.Cancel != nil || p.CancelBatch != nil) {
 		return invalidf("a Provider with NothingToUndo has no cancel function")
+	}
+	if p.IfLeftOut != Refuse && (p.IfLeftOut != Keep || !p.NothingToUndo) {
+		return invalidf("Provider.IfLeftOut is Refuse, or else Keep with NothingToUndo")
+	}
+	if p.IfUnknown != AskPerson && (p.CheckBatch != nil || p.Check != nil && !ready.IsOpaque(p.Check)) {
+		return invalidf("a Provider with IfUnknown has no check function, which would never be asked")
 	}
 	if p.MaxBatches < 0 {
 		return invalidf("Provider.MaxBatches %d is negative", p.MaxBatches)
@@ -150,7 +172,7 @@ func (c *core) kindOf(provider string) ready.Kind {
 // SetProvider creates a provider or replaces its settings. A claim must name one that has
 // been set.
 //
-// Settings are weaker if they shorten or first set the late-call bound, drop NeedsToken or add KeysPerItem.
+// Settings are weaker if they shorten or first set the late-call bound, drop NeedsToken, or add KeysPerItem, IfUnknown or IfLeftOut.
 // Those are applied only with the current Version. With another the error is ErrConflict. With none,
 // SetProvider logs that and succeeds: an old worker is safe under the stricter settings.
 func (c *Client) SetProvider(ctx context.Context, p Provider) error {
@@ -167,7 +189,10 @@ func (c *Client) SetProvider(ctx context.Context, p Provider) error {
 		Capacity: p.Capacity, StormControlOff: p.StormControlOff,
 		BatchSize: p.BatchSize, ChoreTimeoutMs: millis(p.ChoreTimeout),
 		NeedsToken: c.kindOf(p.Name) != ready.Other, Version: p.Version,
-		KeysPerItem: p.KeysPerItem, PendingCheckMs: millis(p.PendingCheck), NothingToUndo: p.NothingToUndo,
+		KeysPerItem: p.KeysPerItem, PendingCheckMs: millis(p.PendingCheck), NothingToUndo: p.NothingToUndo, IfUnknown: p.IfUnknown,
+	}
+	if p.IfLeftOut == Keep {
+		req.IfLeftOut = v1.IfLeftOut_IF_LEFT_OUT_KEEP
 	}
 	if p.LateCallBound > 0 {
 		req.LateCallBoundMs = new(millis(p.LateCallBound))

@@ -97,6 +97,7 @@ func (w *wait) outlasts(ctx context.Context, a *Attempt, refusal *Error) bool {
 	a.mu.Lock()
 	parked := slices.ContainsFunc(inDoubtOf(refusal), func(token string) bool { return a.tokens.parked[token] })
 	a.mu.Unlock()
+	parked = parked || w.limit > 0 && slices.ContainsFunc(refusal.Claims, (*Claim).GetNoCheck)
 	again := w.again(ctx, a.client.core) // It also slows a caller that asks in a loop.
 	w.patient = w.patient || parked
 	return again && !parked

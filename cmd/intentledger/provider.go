@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 
@@ -27,12 +29,13 @@ const providerSetHelp = `Usage: intentledger provider set NAME [flags]
 Adds a provider, or changes the settings that are given and keeps the others. It needs an
 operator's key. The late-call bound is the longest that a call can take to show at the provider
 after its claim fell in doubt. One that is too short lets a late call book twice. An SDK or a proxy
-cannot shorten it, clear --needs-token or set --keys-per-item without naming the settings' version.
-This command can. A change of those three is done once every partition has it.
+cannot shorten it, clear --needs-token, or set --keys-per-item, --if-unknown or --if-left-out without
+naming the settings' version. This command can. A change of those is done once every partition has it.
 
 Examples:
   intentledger provider set hotels --late-call-bound 2m --max-checks 8
-  intentledger provider set hotels --late-call-bound none`
+  intentledger provider set hotels --late-call-bound none
+  intentledger provider set mail --nothing-to-undo --if-unknown assume-done --if-left-out keep`
 
 func runProviderSet(ctx context.Context, args []string) error {
 	f := newFlags("provider set", providerSetHelp)
@@ -81,6 +84,20 @@ func runProviderSet(ctx context.Context, args []string) error {
 		func(s *v1.SetProviderRequest) *bool { return &s.KeysPerItem })
 	toggle("nothing-to-undo", "its effects, such as mails, need no undoing, so a close that cancels lists none of them",
 		func(s *v1.SetProviderRequest) *bool { return &s.NothingToUndo })
+	choice := func(name, usage, usual, other string, set func(s *v1.SetProviderRequest, number int32)) {
+		f.Func(name, usage, func(text string) error {
+			number := slices.Index([]string{usual, other}, strings.ReplaceAll(text, "_", "-"))
+			if number < 0 {
+				return fmt.Errorf("want %s or %s", usual, other)
+			}
+			edits = append(edits, func(s *v1.SetProviderRequest) { set(s, int32(number)) })
+			return nil
+		})
+	}
+	choice("if-unknown", "with no check, `ask` a person about a call in doubt, or assume-done if it has no money", "ask", "assume-done",
+		func(s *v1.SetProviderRequest, number int32) { s.IfUnknown = v1.IfUnknown(number) })
+	choice("if-left-out", "`refuse` a retry that leaves out an earlier attempt's effect, or keep that; keep needs --nothing-to-undo", "refuse", "keep",
+		func(s *v1.SetProviderRequest, number int32) { s.IfLeftOut = v1.IfLeftOut(number) })
 	asJSON := f.Bool("json", false, "print JSON")
 	name, err := f.parseName(args, "provider")
 	if err != nil {
@@ -184,12 +201,13 @@ func runProviderList(ctx context.Context, args []string) error {
 func printProviders(providers ...*v1.SetProviderRequest) error {
 	limit := func(n uint32) string { return either(n == 0, "-", fmt.Sprint(n)) }
 	w := newTable()
-	fmt.Fprintln(w, "PROVIDER\tLATE-CALL BOUND\tMAX CHECKS\tA SECOND\tBATCH\tCAPACITY\tCHORE TIMEOUT\tSTORM CONTROL\tNEEDS TOKEN\tKEYS PER ITEM\tPENDING CHECK\tNOTHING TO UNDO\tVERSION")
+	fmt.Fprintln(w, "PROVIDER\tLATE-CALL BOUND\tMAX CHECKS\tA SECOND\tBATCH\tCAPACITY\tCHORE TIMEOUT\tSTORM CONTROL\tNEEDS TOKEN\tKEYS PER ITEM\tPENDING CHECK\tNOTHING TO UNDO\tIF UNKNOWN\tIF LEFT OUT\tVERSION")
 	for _, p := range providers {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%v\t%s\t%s\t%s\t%s\t%s\t%d\n", plain(p.Name), boundWords(p),
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%s\t%v\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\n", plain(p.Name), boundWords(p),
 			limit(p.MaxChecks), limit(p.MaxChecksPerS), p.BatchSize, limit(p.Capacity), periodOf(uint64(p.ChoreTimeoutMs)),
 			either(p.StormControlOff, "off", "on"), either(p.NeedsToken, "yes", "no"), either(p.KeysPerItem, "yes", "no"),
-			either(p.PendingCheckMs == 0, "default", periodOf(uint64(p.PendingCheckMs)).String()), either(p.NothingToUndo, "yes", "no"), p.Version)
+			either(p.PendingCheckMs == 0, "default", periodOf(uint64(p.PendingCheckMs)).String()), either(p.NothingToUndo, "yes", "no"),
+			either(p.IfUnknown == 0, "ask", "assume-done, by "+plain(p.OrderedBy)), either(p.IfLeftOut == 0, "refuse", "keep"), p.Version)
 	}
 	return w.Flush()
 }

@@ -23,8 +23,8 @@ States by hand what became of a claim, and needs an operator's key. The history 
 name and the note. It exits with 1 if the outcome does not change the claim.
 
   exists     The provider acted. For a claim that is IN_DOUBT, or VOID by mistake. Otherwise it does
-             the first of these that fits: gives an unknown --amount, makes a pending effect
-             final, or keeps an effect in use whose cancellation was refused.
+             the first of these that fits: gives an unknown --amount, makes a pending or assumed
+             effect final, or keeps an effect in use whose cancellation was refused.
   barred     It did not act, and never will. For a claim that is IN_DOUBT. This frees the slot,
              so first make sure that the process which claimed can no longer make its call.
   ended      It acted, and the effect has since failed, lapsed or been cancelled there, for good.

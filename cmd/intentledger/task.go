@@ -167,6 +167,7 @@ func stateWords(c *v1.Claim) string {
 	ended := either(c.Part.GetFailed(), purposeWord(c.Part.GetPurpose())+" ended", "ended")
 	for mark, set := range map[string]bool{
 		"pending": c.Pending, "unfounded": c.Unfounded, ended: c.Ended, "amount unknown": c.AmountUnknown, "written off": c.WrittenOff,
+		"assumed, by the order of " + plain(c.AssumedBy): c.Assumed,
 	} {
 		if set {
 			marks = append(marks, mark)

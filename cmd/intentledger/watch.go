@@ -196,7 +196,7 @@ func feedWords(e *v1.FeedEvent) string {
 	case v1.FeedKind_FEED_KIND_ERASED:
 		return fmt.Sprintf("%s  %s  was erased", clock(e.AtMs), e.Task)
 	}
-	state := stateWords(&v1.Claim{State: e.State, Pending: e.Pending, LooseEnds: e.LooseEnds})
+	state := stateWords(&v1.Claim{State: e.State, Pending: e.Pending, LooseEnds: e.LooseEnds, Assumed: e.AssumedBy != "", AssumedBy: e.AssumedBy})
 	text := fmt.Sprintf("%s  %s  %s  %s at %s is %s", clock(e.AtMs), e.Task, e.Token, e.IntentKind, e.Provider, state)
 	if e.Paid != 0 || e.Held != 0 {
 		text += fmt.Sprintf(", %s %s", strings.ToLower(either(e.Purpose == 0, "opening", word(e.Purpose, "PURPOSE_"))), moneyWords(e.Paid, e.Held, e.Currency))

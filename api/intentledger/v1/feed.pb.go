@@ -473,6 +473,7 @@ type FeedEvent struct {
 	Budget     string     `protobuf:"bytes,11,opt,name=budget,proto3" json:"budget,omitempty"`
 	Pending    bool       `protobuf:"varint,16,opt,name=pending,proto3" json:"pending,omitempty"`
 	LooseEnds  []LooseEnd `protobuf:"varint,17,rep,packed,name=loose_ends,json=looseEnds,proto3,enum=intentledger.v1.LooseEnd" json:"loose_ends,omitempty"`
+	AssumedBy  string     `protobuf:"bytes,120,opt,name=assumed_by,json=assumedBy,proto3" json:"assumed_by,omitempty"` // Set if the claim is assumed, as in a Claim.
 	// The Entry, if paid or held is not 0.
 	Paid          int64        `protobuf:"varint,12,opt,name=paid,proto3" json:"paid,omitempty"`
 	Held          int64        `protobuf:"varint,18,opt,name=held,proto3" json:"held,omitempty"`
@@ -612,6 +613,13 @@ func (x *FeedEvent) GetLooseEnds() []LooseEnd {
 	return nil
 }
 
+func (x *FeedEvent) GetAssumedBy() string {
+	if x != nil {
+		return x.AssumedBy
+	}
+	return ""
+}
+
 func (x *FeedEvent) GetPaid() int64 {
 	if x != nil {
 		return x.Paid
@@ -723,7 +731,7 @@ const file_intentledger_v1_feed_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x1a.intentledger.v1.FeedEventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x1c\n" +
-	"\tunreached\x18\x04 \x03(\rR\tunreached\"\xb9\x06\n" +
+	"\tunreached\x18\x04 \x03(\rR\tunreached\"\xd8\x06\n" +
 	"\tFeedEvent\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.intentledger.v1.FeedKindR\x04kind\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x0e\n" +
@@ -740,7 +748,9 @@ const file_intentledger_v1_feed_proto_rawDesc = "" +
 	"\x06budget\x18\v \x01(\tR\x06budget\x12\x18\n" +
 	"\apending\x18\x10 \x01(\bR\apending\x128\n" +
 	"\n" +
-	"loose_ends\x18\x11 \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x12\n" +
+	"loose_ends\x18\x11 \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x1d\n" +
+	"\n" +
+	"assumed_by\x18x \x01(\tR\tassumedBy\x12\x12\n" +
 	"\x04paid\x18\f \x01(\x03R\x04paid\x12\x12\n" +
 	"\x04held\x18\x12 \x01(\x03R\x04held\x12\x1a\n" +
 	"\brefunded\x18\x13 \x01(\x03R\brefunded\x122\n" +

@@ -118,6 +118,7 @@ const (
 	LooseEnd_LOOSE_END_REFUND_UNCLEAR  LooseEnd = 41 // It was priced on earlier refunds that were guessed, or have changed since.
 	LooseEnd_LOOSE_END_UNCOMPARED      LooseEnd = 60 // A retry made or cancelled it, and the ledger lacks a refusal that an earlier attempt may have had.
 	LooseEnd_LOOSE_END_TWIN            LooseEnd = 61 // Its task is also on record under another spelling of its name, so the job may have run twice.
+	LooseEnd_LOOSE_END_LEFT_OUT        LooseEnd = 62 // A retry has left it out, and the step has sent another of its kind. See if_left_out.
 )
 
 // Enum value maps for LooseEnd.
@@ -138,6 +139,7 @@ var (
 		41: "LOOSE_END_REFUND_UNCLEAR",
 		60: "LOOSE_END_UNCOMPARED",
 		61: "LOOSE_END_TWIN",
+		62: "LOOSE_END_LEFT_OUT",
 	}
 	LooseEnd_value = map[string]int32{
 		"LOOSE_END_UNSPECIFIED":     0,
@@ -155,6 +157,7 @@ var (
 		"LOOSE_END_REFUND_UNCLEAR":  41,
 		"LOOSE_END_UNCOMPARED":      60,
 		"LOOSE_END_TWIN":            61,
+		"LOOSE_END_LEFT_OUT":        62,
 	}
 )
 
@@ -709,6 +712,102 @@ func (Overdue) EnumDescriptor() ([]byte, []int) {
 	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
+// What becomes of a call in doubt, at a provider that has no check.
+type IfUnknown int32
+
+const (
+	IfUnknown_IF_UNKNOWN_UNSPECIFIED IfUnknown = 0 // It waits for a person.
+	// It is assumed and COMMITTED at once, unless it has an amount, a purpose, a budget or an account, or follows an effect.
+	IfUnknown_IF_UNKNOWN_ASSUME_DONE IfUnknown = 1
+)
+
+// Enum value maps for IfUnknown.
+var (
+	IfUnknown_name = map[int32]string{
+		0: "IF_UNKNOWN_UNSPECIFIED",
+		1: "IF_UNKNOWN_ASSUME_DONE",
+	}
+	IfUnknown_value = map[string]int32{
+		"IF_UNKNOWN_UNSPECIFIED": 0,
+		"IF_UNKNOWN_ASSUME_DONE": 1,
+	}
+)
+
+func (x IfUnknown) Enum() *IfUnknown {
+	p := new(IfUnknown)
+	*p = x
+	return p
+}
+
+func (x IfUnknown) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (IfUnknown) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_ledger_proto_enumTypes[12].Descriptor()
+}
+
+func (IfUnknown) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_ledger_proto_enumTypes[12]
+}
+
+func (x IfUnknown) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use IfUnknown.Descriptor instead.
+func (IfUnknown) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+// What becomes of an earlier attempt's effect that a retry does not ask for.
+type IfLeftOut int32
+
+const (
+	IfLeftOut_IF_LEFT_OUT_UNSPECIFIED IfLeftOut = 0 // It is owed: see the drift guard.
+	// It is not owed, unless it is pending, or is one that could not be assumed. It needs nothing_to_undo. See LOOSE_END_LEFT_OUT.
+	IfLeftOut_IF_LEFT_OUT_KEEP IfLeftOut = 1
+)
+
+// Enum value maps for IfLeftOut.
+var (
+	IfLeftOut_name = map[int32]string{
+		0: "IF_LEFT_OUT_UNSPECIFIED",
+		1: "IF_LEFT_OUT_KEEP",
+	}
+	IfLeftOut_value = map[string]int32{
+		"IF_LEFT_OUT_UNSPECIFIED": 0,
+		"IF_LEFT_OUT_KEEP":        1,
+	}
+)
+
+func (x IfLeftOut) Enum() *IfLeftOut {
+	p := new(IfLeftOut)
+	*p = x
+	return p
+}
+
+func (x IfLeftOut) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (IfLeftOut) Descriptor() protoreflect.EnumDescriptor {
+	return file_intentledger_v1_ledger_proto_enumTypes[13].Descriptor()
+}
+
+func (IfLeftOut) Type() protoreflect.EnumType {
+	return &file_intentledger_v1_ledger_proto_enumTypes[13]
+}
+
+func (x IfLeftOut) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use IfLeftOut.Descriptor instead.
+func (IfLeftOut) EnumDescriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
 type ChoreKind int32
 
 const (
@@ -742,11 +841,11 @@ func (x ChoreKind) String() string {
 }
 
 func (ChoreKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[12].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[14].Descriptor()
 }
 
 func (ChoreKind) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[12]
+	return &file_intentledger_v1_ledger_proto_enumTypes[14]
 }
 
 func (x ChoreKind) Number() protoreflect.EnumNumber {
@@ -755,7 +854,7 @@ func (x ChoreKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChoreKind.Descriptor instead.
 func (ChoreKind) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 type Outcome int32
@@ -809,11 +908,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[13].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[15].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[13]
+	return &file_intentledger_v1_ledger_proto_enumTypes[15]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -822,7 +921,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 // All are failed_precondition.
@@ -898,11 +997,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_intentledger_v1_ledger_proto_enumTypes[14].Descriptor()
+	return file_intentledger_v1_ledger_proto_enumTypes[16].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_intentledger_v1_ledger_proto_enumTypes[14]
+	return &file_intentledger_v1_ledger_proto_enumTypes[16]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -911,7 +1010,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 type Attempt struct {
@@ -1130,19 +1229,23 @@ type Claim struct {
 	AmountUnknown  bool       `protobuf:"varint,31,opt,name=amount_unknown,json=amountUnknown,proto3" json:"amount_unknown,omitempty"`                          // amount is not 0 but unknown. No check may repeat its call.
 	RequestUnknown bool       `protobuf:"varint,32,opt,name=request_unknown,json=requestUnknown,proto3" json:"request_unknown,omitempty"`                       // It was imported without its request.
 	WrittenOff     bool       `protobuf:"varint,33,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`                                   // A person has accepted that it stands unwanted. Needs ignore it.
-	Refunded       int64      `protobuf:"varint,34,opt,name=refunded,proto3" json:"refunded,omitempty"`                                                         // What amendments gave back, of it and of the effects that it replaces, while their needs stood.
+	// The answer had no room for its request, receipt and amended. A provisional adoption returns an effect whole.
+	PayloadsLeftOut bool `protobuf:"varint,36,opt,name=payloads_left_out,json=payloadsLeftOut,proto3" json:"payloads_left_out,omitempty"`
+	Exclusive       bool `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	// Nobody knows whether its call was made. It counts as made, by its provider's if_unknown. It has no receipt, and meets no need.
+	Assumed  bool  `protobuf:"varint,120,opt,name=assumed,proto3" json:"assumed,omitempty"`
+	NoCheck  bool  `protobuf:"varint,122,opt,name=no_check,json=noCheck,proto3" json:"no_check,omitempty"` // It is in doubt, and its provider's worker cannot ask, so it waits for a person. wait_ms does not wait for it.
+	Refunded int64 `protobuf:"varint,34,opt,name=refunded,proto3" json:"refunded,omitempty"`               // What amendments gave back, of it and of the effects that it replaces, while their needs stood.
 	// Names the claim's present state and loose ends, for Finding.version. Only in GetTask,
 	// GetStanding, FindClaim and ListWaiting.
 	Version uint64 `protobuf:"varint,35,opt,name=version,proto3" json:"version,omitempty"`
-	// The answer had no room for its request, receipt and amended. A provisional adoption returns an effect whole.
-	PayloadsLeftOut bool `protobuf:"varint,36,opt,name=payloads_left_out,json=payloadsLeftOut,proto3" json:"payloads_left_out,omitempty"`
 	// The token of the first claim of the room or payment that this claim continues, across amendments,
 	// replacements and cancellations. Empty if it is itself the first.
 	Lineage       string   `protobuf:"bytes,50,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	StoppedStep   string   `protobuf:"bytes,51,opt,name=stopped_step,json=stoppedStep,proto3" json:"stopped_step,omitempty"` // With LOOSE_END_STEP_DIED: the step to retry.
 	Part          *Part    `protobuf:"bytes,40,opt,name=part,proto3" json:"part,omitempty"`                                  // Absent for a claim that has neither a purpose nor a currency.
 	Accounts      []string `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`                         // The limits that it counts against.
-	Exclusive     bool     `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	AssumedBy     string   `protobuf:"bytes,121,opt,name=assumed_by,json=assumedBy,proto3" json:"assumed_by,omitempty"`      // With assumed: the name of the key that gave that order.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,6 +1518,34 @@ func (x *Claim) GetWrittenOff() bool {
 	return false
 }
 
+func (x *Claim) GetPayloadsLeftOut() bool {
+	if x != nil {
+		return x.PayloadsLeftOut
+	}
+	return false
+}
+
+func (x *Claim) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
+}
+
+func (x *Claim) GetAssumed() bool {
+	if x != nil {
+		return x.Assumed
+	}
+	return false
+}
+
+func (x *Claim) GetNoCheck() bool {
+	if x != nil {
+		return x.NoCheck
+	}
+	return false
+}
+
 func (x *Claim) GetRefunded() int64 {
 	if x != nil {
 		return x.Refunded
@@ -1427,13 +1558,6 @@ func (x *Claim) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
-}
-
-func (x *Claim) GetPayloadsLeftOut() bool {
-	if x != nil {
-		return x.PayloadsLeftOut
-	}
-	return false
 }
 
 func (x *Claim) GetLineage() string {
@@ -1464,11 +1588,11 @@ func (x *Claim) GetAccounts() []string {
 	return nil
 }
 
-func (x *Claim) GetExclusive() bool {
+func (x *Claim) GetAssumedBy() string {
 	if x != nil {
-		return x.Exclusive
+		return x.AssumedBy
 	}
-	return false
+	return ""
 }
 
 // The effect that a claim follows: its base. That must stand, have ended, or have been cancelled by
@@ -1622,6 +1746,7 @@ type Need struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Intent        *Intent                `protobuf:"bytes,2,opt,name=intent,proto3" json:"intent,omitempty"`
+	Key           string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"` // Only in after, with an intent: the follow-up with this key, and not its sale.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1668,6 +1793,13 @@ func (x *Need) GetIntent() *Intent {
 		return x.Intent
 	}
 	return nil
+}
+
+func (x *Need) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type BeginRequest struct {
@@ -2627,7 +2759,13 @@ type ClaimRequest struct {
 	// is granted. From cluster level 7 on.
 	RaisesSeq bool `protobuf:"varint,122,opt,name=raises_seq,json=raisesSeq,proto3" json:"raises_seq,omitempty"`
 	// A model that was briefed on what stands has chosen the call. Like a turn's, it is judged by that, and gets no earlier attempt's answer.
-	ByModel       bool `protobuf:"varint,123,opt,name=by_model,json=byModel,proto3" json:"by_model,omitempty"`
+	ByModel bool `protobuf:"varint,123,opt,name=by_model,json=byModel,proto3" json:"by_model,omitempty"`
+	// Mere order: UNMET unless each is done and stands, which wait_ms waits for. Nothing is kept of it, so a later change of
+	// those effects does not concern this one. From cluster level 7 on.
+	After []*Need `protobuf:"bytes,124,rep,name=after,proto3" json:"after,omitempty"`
+	// For a REFUND with a currency. If the intent's slot has never had a sale, this one is imported first, even by a dry run or a turn.
+	// If the slot has another, the claim is CONFLICT. The key needs both the rights claim and amend. From cluster level 7 on.
+	OutsideSale   *OutsideSale `protobuf:"bytes,125,opt,name=outside_sale,json=outsideSale,proto3" json:"outside_sale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2921,6 +3059,81 @@ func (x *ClaimRequest) GetByModel() bool {
 	return false
 }
 
+func (x *ClaimRequest) GetAfter() []*Need {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ClaimRequest) GetOutsideSale() *OutsideSale {
+	if x != nil {
+		return x.OutsideSale
+	}
+	return nil
+}
+
+// A charge that was made outside the ledger, at the provider and in the currency of its refund.
+type OutsideSale struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Amount        int64                  `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`                       // What was paid, less any refunds so far. Give the same in each refund of the sale.
+	Receipt       []byte                 `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`                      // The provider's id of it, or a JSON object with that as "id".
+	MadeAtMs      int64                  `protobuf:"varint,3,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // As in an import.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutsideSale) Reset() {
+	*x = OutsideSale{}
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutsideSale) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutsideSale) ProtoMessage() {}
+
+func (x *OutsideSale) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutsideSale.ProtoReflect.Descriptor instead.
+func (*OutsideSale) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OutsideSale) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *OutsideSale) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *OutsideSale) GetMadeAtMs() int64 {
+	if x != nil {
+		return x.MadeAtMs
+	}
+	return 0
+}
+
 type Priced struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -2931,7 +3144,7 @@ type Priced struct {
 
 func (x *Priced) Reset() {
 	*x = Priced{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3156,7 @@ func (x *Priced) String() string {
 func (*Priced) ProtoMessage() {}
 
 func (x *Priced) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3169,7 @@ func (x *Priced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Priced.ProtoReflect.Descriptor instead.
 func (*Priced) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Priced) GetToken() string {
@@ -2987,7 +3200,7 @@ type CheckTurnRequest struct {
 
 func (x *CheckTurnRequest) Reset() {
 	*x = CheckTurnRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3212,7 @@ func (x *CheckTurnRequest) String() string {
 func (*CheckTurnRequest) ProtoMessage() {}
 
 func (x *CheckTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3225,7 @@ func (x *CheckTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTurnRequest.ProtoReflect.Descriptor instead.
 func (*CheckTurnRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckTurnRequest) GetAttempt() *Attempt {
@@ -3068,7 +3281,7 @@ type TurnCall struct {
 
 func (x *TurnCall) Reset() {
 	*x = TurnCall{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3293,7 @@ func (x *TurnCall) String() string {
 func (*TurnCall) ProtoMessage() {}
 
 func (x *TurnCall) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3306,7 @@ func (x *TurnCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TurnCall.ProtoReflect.Descriptor instead.
 func (*TurnCall) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TurnCall) GetClaim() *ClaimRequest {
@@ -3192,7 +3405,7 @@ type TurnRef struct {
 
 func (x *TurnRef) Reset() {
 	*x = TurnRef{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3417,7 @@ func (x *TurnRef) String() string {
 func (*TurnRef) ProtoMessage() {}
 
 func (x *TurnRef) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3430,7 @@ func (x *TurnRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TurnRef.ProtoReflect.Descriptor instead.
 func (*TurnRef) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TurnRef) GetTurn() string {
@@ -3252,7 +3465,7 @@ type OpenTurnRequest struct {
 
 func (x *OpenTurnRequest) Reset() {
 	*x = OpenTurnRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3477,7 @@ func (x *OpenTurnRequest) String() string {
 func (*OpenTurnRequest) ProtoMessage() {}
 
 func (x *OpenTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3490,7 @@ func (x *OpenTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTurnRequest.ProtoReflect.Descriptor instead.
 func (*OpenTurnRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OpenTurnRequest) GetAttempt() *Attempt {
@@ -3341,7 +3554,7 @@ type OpenTurnResponse struct {
 
 func (x *OpenTurnResponse) Reset() {
 	*x = OpenTurnResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3566,7 @@ func (x *OpenTurnResponse) String() string {
 func (*OpenTurnResponse) ProtoMessage() {}
 
 func (x *OpenTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3579,7 @@ func (x *OpenTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTurnResponse.ProtoReflect.Descriptor instead.
 func (*OpenTurnResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OpenTurnResponse) GetTurn() string {
@@ -3403,7 +3616,7 @@ type EndTurnCallRequest struct {
 
 func (x *EndTurnCallRequest) Reset() {
 	*x = EndTurnCallRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3628,7 @@ func (x *EndTurnCallRequest) String() string {
 func (*EndTurnCallRequest) ProtoMessage() {}
 
 func (x *EndTurnCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3641,7 @@ func (x *EndTurnCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndTurnCallRequest.ProtoReflect.Descriptor instead.
 func (*EndTurnCallRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EndTurnCallRequest) GetAttempt() *Attempt {
@@ -3460,7 +3673,7 @@ type EndTurnCallResponse struct {
 
 func (x *EndTurnCallResponse) Reset() {
 	*x = EndTurnCallResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3685,7 @@ func (x *EndTurnCallResponse) String() string {
 func (*EndTurnCallResponse) ProtoMessage() {}
 
 func (x *EndTurnCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3698,7 @@ func (x *EndTurnCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndTurnCallResponse.ProtoReflect.Descriptor instead.
 func (*EndTurnCallResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 // Stores a question to a person, with the view that it was asked on. Release the step next.
@@ -3503,7 +3716,7 @@ type PauseTurnRequest struct {
 
 func (x *PauseTurnRequest) Reset() {
 	*x = PauseTurnRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3728,7 @@ func (x *PauseTurnRequest) String() string {
 func (*PauseTurnRequest) ProtoMessage() {}
 
 func (x *PauseTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3741,7 @@ func (x *PauseTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseTurnRequest.ProtoReflect.Descriptor instead.
 func (*PauseTurnRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PauseTurnRequest) GetAttempt() *Attempt {
@@ -3575,7 +3788,7 @@ type PauseTurnResponse struct {
 
 func (x *PauseTurnResponse) Reset() {
 	*x = PauseTurnResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +3800,7 @@ func (x *PauseTurnResponse) String() string {
 func (*PauseTurnResponse) ProtoMessage() {}
 
 func (x *PauseTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +3813,7 @@ func (x *PauseTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseTurnResponse.ProtoReflect.Descriptor instead.
 func (*PauseTurnResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PauseTurnResponse) GetTurn() string {
@@ -3621,7 +3834,7 @@ type PausedTurn struct {
 
 func (x *PausedTurn) Reset() {
 	*x = PausedTurn{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3846,7 @@ func (x *PausedTurn) String() string {
 func (*PausedTurn) ProtoMessage() {}
 
 func (x *PausedTurn) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3859,7 @@ func (x *PausedTurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PausedTurn.ProtoReflect.Descriptor instead.
 func (*PausedTurn) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PausedTurn) GetId() string {
@@ -3681,7 +3894,7 @@ type CheckTurnResponse struct {
 
 func (x *CheckTurnResponse) Reset() {
 	*x = CheckTurnResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3906,7 @@ func (x *CheckTurnResponse) String() string {
 func (*CheckTurnResponse) ProtoMessage() {}
 
 func (x *CheckTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +3919,7 @@ func (x *CheckTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTurnResponse.ProtoReflect.Descriptor instead.
 func (*CheckTurnResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckTurnResponse) GetPasses() bool {
@@ -3745,7 +3958,7 @@ type TurnVerdict struct {
 
 func (x *TurnVerdict) Reset() {
 	*x = TurnVerdict{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3970,7 @@ func (x *TurnVerdict) String() string {
 func (*TurnVerdict) ProtoMessage() {}
 
 func (x *TurnVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3983,7 @@ func (x *TurnVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TurnVerdict.ProtoReflect.Descriptor instead.
 func (*TurnVerdict) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TurnVerdict) GetCode() uint32 {
@@ -3821,7 +4034,7 @@ type ClaimAllRequest struct {
 
 func (x *ClaimAllRequest) Reset() {
 	*x = ClaimAllRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +4046,7 @@ func (x *ClaimAllRequest) String() string {
 func (*ClaimAllRequest) ProtoMessage() {}
 
 func (x *ClaimAllRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +4059,7 @@ func (x *ClaimAllRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimAllRequest.ProtoReflect.Descriptor instead.
 func (*ClaimAllRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClaimAllRequest) GetClaims() []*ClaimRequest {
@@ -3879,7 +4092,7 @@ type ClaimAllResponse struct {
 
 func (x *ClaimAllResponse) Reset() {
 	*x = ClaimAllResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4104,7 @@ func (x *ClaimAllResponse) String() string {
 func (*ClaimAllResponse) ProtoMessage() {}
 
 func (x *ClaimAllResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4117,7 @@ func (x *ClaimAllResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimAllResponse.ProtoReflect.Descriptor instead.
 func (*ClaimAllResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClaimAllResponse) GetClaims() []*ClaimResponse {
@@ -3927,7 +4140,7 @@ type DryRun struct {
 
 func (x *DryRun) Reset() {
 	*x = DryRun{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4152,7 @@ func (x *DryRun) String() string {
 func (*DryRun) ProtoMessage() {}
 
 func (x *DryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4165,7 @@ func (x *DryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
 func (*DryRun) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DryRun) GetCancelled() []string {
@@ -3987,7 +4200,7 @@ type PlannedClaim struct {
 
 func (x *PlannedClaim) Reset() {
 	*x = PlannedClaim{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4212,7 @@ func (x *PlannedClaim) String() string {
 func (*PlannedClaim) ProtoMessage() {}
 
 func (x *PlannedClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4225,7 @@ func (x *PlannedClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlannedClaim.ProtoReflect.Descriptor instead.
 func (*PlannedClaim) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PlannedClaim) GetIntent() *Intent {
@@ -4061,7 +4274,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4286,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4299,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClaimResponse) GetGranted() bool {
@@ -4194,7 +4407,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4206,7 +4419,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4219,7 +4432,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MarkRequest) GetAttempt() *Attempt {
@@ -4272,7 +4485,7 @@ type MarkResponse struct {
 
 func (x *MarkResponse) Reset() {
 	*x = MarkResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4497,7 @@ func (x *MarkResponse) String() string {
 func (*MarkResponse) ProtoMessage() {}
 
 func (x *MarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4297,7 +4510,7 @@ func (x *MarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
 func (*MarkResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 type CommitRequest struct {
@@ -4319,7 +4532,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4544,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4557,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CommitRequest) GetAttempt() *Attempt {
@@ -4420,7 +4633,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4645,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4445,7 +4658,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CommitResponse) GetClaim() *Claim {
@@ -4476,7 +4689,7 @@ type FailRequest struct {
 
 func (x *FailRequest) Reset() {
 	*x = FailRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4488,7 +4701,7 @@ func (x *FailRequest) String() string {
 func (*FailRequest) ProtoMessage() {}
 
 func (x *FailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4501,7 +4714,7 @@ func (x *FailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailRequest.ProtoReflect.Descriptor instead.
 func (*FailRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FailRequest) GetAttempt() *Attempt {
@@ -4542,7 +4755,7 @@ type FailResponse struct {
 
 func (x *FailResponse) Reset() {
 	*x = FailResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4554,7 +4767,7 @@ func (x *FailResponse) String() string {
 func (*FailResponse) ProtoMessage() {}
 
 func (x *FailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4567,7 +4780,7 @@ func (x *FailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailResponse.ProtoReflect.Descriptor instead.
 func (*FailResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FailResponse) GetClaim() *Claim {
@@ -4608,7 +4821,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4620,7 +4833,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4633,7 +4846,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ResolveRequest) GetAttempt() *Attempt {
@@ -4722,7 +4935,7 @@ type Rebase struct {
 
 func (x *Rebase) Reset() {
 	*x = Rebase{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4734,7 +4947,7 @@ func (x *Rebase) String() string {
 func (*Rebase) ProtoMessage() {}
 
 func (x *Rebase) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4747,7 +4960,7 @@ func (x *Rebase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebase.ProtoReflect.Descriptor instead.
 func (*Rebase) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Rebase) GetNeeds() []*Need {
@@ -4766,7 +4979,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4778,7 +4991,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4791,7 +5004,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ResolveResponse) GetClaim() *Claim {
@@ -4818,7 +5031,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4830,7 +5043,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4843,7 +5056,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReportRequest) GetToken() string {
@@ -4897,7 +5110,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4909,7 +5122,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4922,7 +5135,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReportResponse) GetClaim() *Claim {
@@ -4945,7 +5158,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4957,7 +5170,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4970,7 +5183,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Budget) GetName() string {
@@ -5027,7 +5240,7 @@ type SetTaskRequest struct {
 
 func (x *SetTaskRequest) Reset() {
 	*x = SetTaskRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5039,7 +5252,7 @@ func (x *SetTaskRequest) String() string {
 func (*SetTaskRequest) ProtoMessage() {}
 
 func (x *SetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5052,7 +5265,7 @@ func (x *SetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTaskRequest.ProtoReflect.Descriptor instead.
 func (*SetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SetTaskRequest) GetTask() string {
@@ -5117,7 +5330,7 @@ type Deadline struct {
 
 func (x *Deadline) Reset() {
 	*x = Deadline{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5129,7 +5342,7 @@ func (x *Deadline) String() string {
 func (*Deadline) ProtoMessage() {}
 
 func (x *Deadline) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[51]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5142,7 +5355,7 @@ func (x *Deadline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deadline.ProtoReflect.Descriptor instead.
 func (*Deadline) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Deadline) GetRequires() []*Intent {
@@ -5182,7 +5395,7 @@ type SetTaskResponse struct {
 
 func (x *SetTaskResponse) Reset() {
 	*x = SetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5194,7 +5407,7 @@ func (x *SetTaskResponse) String() string {
 func (*SetTaskResponse) ProtoMessage() {}
 
 func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[52]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5207,7 +5420,7 @@ func (x *SetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTaskResponse.ProtoReflect.Descriptor instead.
 func (*SetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetTaskResponse) GetSettingsVersion() uint64 {
@@ -5227,7 +5440,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5239,7 +5452,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[53]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5252,7 +5465,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetTaskRequest) GetTask() string {
@@ -5275,7 +5488,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5287,7 +5500,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[54]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5300,7 +5513,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetTaskResponse) GetBudgets() []*Budget {
@@ -5349,7 +5562,7 @@ type ListEffectsRequest struct {
 
 func (x *ListEffectsRequest) Reset() {
 	*x = ListEffectsRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5361,7 +5574,7 @@ func (x *ListEffectsRequest) String() string {
 func (*ListEffectsRequest) ProtoMessage() {}
 
 func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[55]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5374,7 +5587,7 @@ func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsRequest.ProtoReflect.Descriptor instead.
 func (*ListEffectsRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListEffectsRequest) GetTask() string {
@@ -5409,7 +5622,7 @@ type ListEffectsResponse struct {
 
 func (x *ListEffectsResponse) Reset() {
 	*x = ListEffectsResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5421,7 +5634,7 @@ func (x *ListEffectsResponse) String() string {
 func (*ListEffectsResponse) ProtoMessage() {}
 
 func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[56]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5434,7 +5647,7 @@ func (x *ListEffectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsResponse.ProtoReflect.Descriptor instead.
 func (*ListEffectsResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListEffectsResponse) GetEffects() []*Effect {
@@ -5464,7 +5677,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5476,7 +5689,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[57]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5489,7 +5702,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Effect) GetSeq() uint64 {
@@ -5526,7 +5739,7 @@ type GetStandingRequest struct {
 
 func (x *GetStandingRequest) Reset() {
 	*x = GetStandingRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5538,7 +5751,7 @@ func (x *GetStandingRequest) String() string {
 func (*GetStandingRequest) ProtoMessage() {}
 
 func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[58]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5551,7 +5764,7 @@ func (x *GetStandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingRequest.ProtoReflect.Descriptor instead.
 func (*GetStandingRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetStandingRequest) GetTask() string {
@@ -5604,7 +5817,7 @@ type GetStandingResponse struct {
 
 func (x *GetStandingResponse) Reset() {
 	*x = GetStandingResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5616,7 +5829,7 @@ func (x *GetStandingResponse) String() string {
 func (*GetStandingResponse) ProtoMessage() {}
 
 func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[59]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5629,7 +5842,7 @@ func (x *GetStandingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStandingResponse.ProtoReflect.Descriptor instead.
 func (*GetStandingResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetStandingResponse) GetEffects() []*StandingEffect {
@@ -5703,7 +5916,7 @@ type Total struct {
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5715,7 +5928,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[60]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5728,7 +5941,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Total) GetKind() string {
@@ -5790,7 +6003,7 @@ type StandingEffect struct {
 
 func (x *StandingEffect) Reset() {
 	*x = StandingEffect{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5802,7 +6015,7 @@ func (x *StandingEffect) String() string {
 func (*StandingEffect) ProtoMessage() {}
 
 func (x *StandingEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[61]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5815,7 +6028,7 @@ func (x *StandingEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingEffect.ProtoReflect.Descriptor instead.
 func (*StandingEffect) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StandingEffect) GetClaim() *Claim {
@@ -5851,7 +6064,7 @@ type SetProviderRequest struct {
 	StormControlOff bool `protobuf:"varint,8,opt,name=storm_control_off,json=stormControlOff,proto3" json:"storm_control_off,omitempty"`
 	NeedsToken      bool `protobuf:"varint,9,opt,name=needs_token,json=needsToken,proto3" json:"needs_token,omitempty"` // It is idempotent or fencing, so every call carries its token.
 	// Of the settings being replaced. Without the current one, a request that shortens or first sets the bound,
-	// clears needs_token or sets keys_per_item is CONFLICT, and only its stricter settings are applied. That
+	// clears needs_token, or sets keys_per_item, if_unknown or if_left_out is CONFLICT, and only its stricter settings are applied. That
 	// refusal and ListProviders show it.
 	Version        uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	KeysPerItem    bool   `protobuf:"varint,11,opt,name=keys_per_item,json=keysPerItem,proto3" json:"keys_per_item,omitempty"`          // A batch call takes a key for each item. Otherwise grouped claims are search_only.
@@ -5863,14 +6076,18 @@ type SetProviderRequest struct {
 	NothingToUndo bool `protobuf:"varint,50,opt,name=nothing_to_undo,json=nothingToUndo,proto3" json:"nothing_to_undo,omitempty"`
 	// The namespace's compulsory accounts. They go only with the name "(account rules)", which is no provider's.
 	// To drop one takes the current version.
-	AccountRules  []*AccountRule `protobuf:"bytes,110,rep,name=account_rules,json=accountRules,proto3" json:"account_rules,omitempty"`
+	AccountRules []*AccountRule `protobuf:"bytes,110,rep,name=account_rules,json=accountRules,proto3" json:"account_rules,omitempty"`
+	// These are from cluster level 7 on.
+	IfUnknown     IfUnknown `protobuf:"varint,120,opt,name=if_unknown,json=ifUnknown,proto3,enum=intentledger.v1.IfUnknown" json:"if_unknown,omitempty"`
+	OrderedBy     string    `protobuf:"bytes,121,opt,name=ordered_by,json=orderedBy,proto3" json:"ordered_by,omitempty"` // Set by the cluster: the name of the key that set ASSUME_DONE.
+	IfLeftOut     IfLeftOut `protobuf:"varint,122,opt,name=if_left_out,json=ifLeftOut,proto3,enum=intentledger.v1.IfLeftOut" json:"if_left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetProviderRequest) Reset() {
 	*x = SetProviderRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[62]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5882,7 +6099,7 @@ func (x *SetProviderRequest) String() string {
 func (*SetProviderRequest) ProtoMessage() {}
 
 func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[62]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5895,7 +6112,7 @@ func (x *SetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderRequest.ProtoReflect.Descriptor instead.
 func (*SetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SetProviderRequest) GetName() string {
@@ -6003,6 +6220,27 @@ func (x *SetProviderRequest) GetAccountRules() []*AccountRule {
 	return nil
 }
 
+func (x *SetProviderRequest) GetIfUnknown() IfUnknown {
+	if x != nil {
+		return x.IfUnknown
+	}
+	return IfUnknown_IF_UNKNOWN_UNSPECIFIED
+}
+
+func (x *SetProviderRequest) GetOrderedBy() string {
+	if x != nil {
+		return x.OrderedBy
+	}
+	return ""
+}
+
+func (x *SetProviderRequest) GetIfLeftOut() IfLeftOut {
+	if x != nil {
+		return x.IfLeftOut
+	}
+	return IfLeftOut_IF_LEFT_OUT_UNSPECIFIED
+}
+
 type SetProviderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -6012,7 +6250,7 @@ type SetProviderResponse struct {
 
 func (x *SetProviderResponse) Reset() {
 	*x = SetProviderResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[63]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6024,7 +6262,7 @@ func (x *SetProviderResponse) String() string {
 func (*SetProviderResponse) ProtoMessage() {}
 
 func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[63]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6037,7 +6275,7 @@ func (x *SetProviderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderResponse.ProtoReflect.Descriptor instead.
 func (*SetProviderResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SetProviderResponse) GetVersion() uint64 {
@@ -6068,7 +6306,7 @@ type PollChoresRequest struct {
 
 func (x *PollChoresRequest) Reset() {
 	*x = PollChoresRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[64]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6080,7 +6318,7 @@ func (x *PollChoresRequest) String() string {
 func (*PollChoresRequest) ProtoMessage() {}
 
 func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[64]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6093,7 +6331,7 @@ func (x *PollChoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresRequest.ProtoReflect.Descriptor instead.
 func (*PollChoresRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PollChoresRequest) GetProvider() string {
@@ -6155,7 +6393,7 @@ type PollChoresResponse struct {
 
 func (x *PollChoresResponse) Reset() {
 	*x = PollChoresResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[65]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6167,7 +6405,7 @@ func (x *PollChoresResponse) String() string {
 func (*PollChoresResponse) ProtoMessage() {}
 
 func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[65]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6180,7 +6418,7 @@ func (x *PollChoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollChoresResponse.ProtoReflect.Descriptor instead.
 func (*PollChoresResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PollChoresResponse) GetChores() []*Chore {
@@ -6211,7 +6449,7 @@ type Chore struct {
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[66]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6223,7 +6461,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[66]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6236,7 +6474,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Chore) GetId() string {
@@ -6301,7 +6539,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[67]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6313,7 +6551,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[67]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6326,7 +6564,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Finding) GetTask() string {
@@ -6458,7 +6696,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[68]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6470,7 +6708,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[68]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6483,7 +6721,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SettleRequest) GetFindings() []*Finding {
@@ -6502,7 +6740,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[69]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6514,7 +6752,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[69]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6527,7 +6765,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SettleResponse) GetClaims() []*Claim {
@@ -6569,7 +6807,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[70]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6581,7 +6819,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_ledger_proto_msgTypes[70]
+	mi := &file_intentledger_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6594,7 +6832,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_intentledger_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -6745,8 +6983,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xd3\n" +
-	"\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xa7\v\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -6787,15 +7024,19 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eamount_unknown\x18\x1f \x01(\bR\ramountUnknown\x12'\n" +
 	"\x0frequest_unknown\x18  \x01(\bR\x0erequestUnknown\x12\x1f\n" +
 	"\vwritten_off\x18! \x01(\bR\n" +
-	"writtenOff\x12\x1a\n" +
+	"writtenOff\x12*\n" +
+	"\x11payloads_left_out\x18$ \x01(\bR\x0fpayloadsLeftOut\x12\x1c\n" +
+	"\texclusive\x18o \x01(\bR\texclusive\x12\x18\n" +
+	"\aassumed\x18x \x01(\bR\aassumed\x12\x19\n" +
+	"\bno_check\x18z \x01(\bR\anoCheck\x12\x1a\n" +
 	"\brefunded\x18\" \x01(\x03R\brefunded\x12\x18\n" +
-	"\aversion\x18# \x01(\x04R\aversion\x12*\n" +
-	"\x11payloads_left_out\x18$ \x01(\bR\x0fpayloadsLeftOut\x12\x18\n" +
+	"\aversion\x18# \x01(\x04R\aversion\x12\x18\n" +
 	"\alineage\x182 \x01(\tR\alineage\x12!\n" +
 	"\fstopped_step\x183 \x01(\tR\vstoppedStep\x12)\n" +
 	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\x12\x1a\n" +
-	"\baccounts\x18n \x03(\tR\baccounts\x12\x1c\n" +
-	"\texclusive\x18o \x01(\bR\texclusiveB\x0e\n" +
+	"\baccounts\x18n \x03(\tR\baccounts\x12\x1d\n" +
+	"\n" +
+	"assumed_by\x18y \x01(\tR\tassumedByB\x0e\n" +
 	"\f_needs_token\"`\n" +
 	"\aFollows\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +
@@ -6807,10 +7048,11 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n" +
 	"\arequest\x18\x04 \x01(\fR\arequest\x12(\n" +
 	"\x10receipt_left_out\x18\x05 \x01(\bR\x0ereceiptLeftOut\x12)\n" +
-	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\"M\n" +
+	"\x04part\x18( \x01(\v2\x15.intentledger.v1.PartR\x04part\"_\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
-	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\"\xb6\x04\n" +
+	"\x06intent\x18\x02 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xb6\x04\n" +
 	"\fBeginRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n" +
@@ -6878,8 +7120,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xbb\n" +
-	"\n" +
+	"\x0fReleaseResponse\"\xa9\v\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -6920,7 +7161,14 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\brollback\x18y \x01(\bR\brollback\x12\x1d\n" +
 	"\n" +
 	"raises_seq\x18z \x01(\bR\traisesSeq\x12\x19\n" +
-	"\bby_model\x18{ \x01(\bR\abyModel\"6\n" +
+	"\bby_model\x18{ \x01(\bR\abyModel\x12+\n" +
+	"\x05after\x18| \x03(\v2\x15.intentledger.v1.NeedR\x05after\x12?\n" +
+	"\foutside_sale\x18} \x01(\v2\x1c.intentledger.v1.OutsideSaleR\voutsideSale\"]\n" +
+	"\vOutsideSale\x12\x16\n" +
+	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x18\n" +
+	"\areceipt\x18\x02 \x01(\fR\areceipt\x12\x1c\n" +
+	"\n" +
+	"made_at_ms\x18\x03 \x01(\x03R\bmadeAtMs\"6\n" +
 	"\x06Priced\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\"\xa4\x01\n" +
@@ -7154,7 +7402,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\brefunded\x18* \x01(\x03R\brefunded\"T\n" +
 	"\x0eStandingEffect\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n" +
-	"\x05needs\x18\x02 \x03(\tR\x05needs\"\xf1\x04\n" +
+	"\x05needs\x18\x02 \x03(\tR\x05needs\"\x87\x06\n" +
 	"\x12SetProviderRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -7175,7 +7423,12 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\r \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12&\n" +
 	"\x0fnothing_to_undo\x182 \x01(\bR\rnothingToUndo\x12A\n" +
-	"\raccount_rules\x18n \x03(\v2\x1c.intentledger.v1.AccountRuleR\faccountRulesB\x15\n" +
+	"\raccount_rules\x18n \x03(\v2\x1c.intentledger.v1.AccountRuleR\faccountRules\x129\n" +
+	"\n" +
+	"if_unknown\x18x \x01(\x0e2\x1a.intentledger.v1.IfUnknownR\tifUnknown\x12\x1d\n" +
+	"\n" +
+	"ordered_by\x18y \x01(\tR\torderedBy\x12:\n" +
+	"\vif_left_out\x18z \x01(\x0e2\x1a.intentledger.v1.IfLeftOutR\tifLeftOutB\x15\n" +
 	"\x13_late_call_bound_msB\r\n" +
 	"\v_if_version\"/\n" +
 	"\x13SetProviderResponse\x12\x18\n" +
@@ -7258,7 +7511,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x11CLAIM_STATE_STRAY\x10\b\x12\x19\n" +
 	"\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n" +
 	"\x13CLAIM_STATE_AMENDED\x10\n" +
-	"*\x8e\x03\n" +
+	"*\xa6\x03\n" +
 	"\bLooseEnd\x12\x19\n" +
 	"\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n" +
@@ -7274,7 +7527,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x15LOOSE_END_PART_FAILED\x10(\x12\x1c\n" +
 	"\x18LOOSE_END_REFUND_UNCLEAR\x10)\x12\x18\n" +
 	"\x14LOOSE_END_UNCOMPARED\x10<\x12\x12\n" +
-	"\x0eLOOSE_END_TWIN\x10=*k\n" +
+	"\x0eLOOSE_END_TWIN\x10=\x12\x16\n" +
+	"\x12LOOSE_END_LEFT_OUT\x10>*k\n" +
 	"\n" +
 	"Succession\x12\x1a\n" +
 	"\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n" +
@@ -7324,7 +7578,13 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\aOverdue\x12\x17\n" +
 	"\x13OVERDUE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fOVERDUE_LIST\x10\x01\x12\x12\n" +
-	"\x0eOVERDUE_CANCEL\x10\x02*T\n" +
+	"\x0eOVERDUE_CANCEL\x10\x02*C\n" +
+	"\tIfUnknown\x12\x1a\n" +
+	"\x16IF_UNKNOWN_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16IF_UNKNOWN_ASSUME_DONE\x10\x01*>\n" +
+	"\tIfLeftOut\x12\x1b\n" +
+	"\x17IF_LEFT_OUT_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10IF_LEFT_OUT_KEEP\x10\x01*T\n" +
 	"\tChoreKind\x12\x1a\n" +
 	"\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n" +
@@ -7396,8 +7656,8 @@ func file_intentledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_ledger_proto_rawDescData
 }
 
-var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 15)
-var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_intentledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 17)
+var file_intentledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(ClaimState)(0),             // 0: intentledger.v1.ClaimState
 	(LooseEnd)(0),               // 1: intentledger.v1.LooseEnd
@@ -7411,265 +7671,272 @@ var file_intentledger_v1_ledger_proto_goTypes = []any{
 	(Report)(0),                 // 9: intentledger.v1.Report
 	(Gate)(0),                   // 10: intentledger.v1.Gate
 	(Overdue)(0),                // 11: intentledger.v1.Overdue
-	(ChoreKind)(0),              // 12: intentledger.v1.ChoreKind
-	(Outcome)(0),                // 13: intentledger.v1.Outcome
-	(Reason)(0),                 // 14: intentledger.v1.Reason
-	(*Attempt)(nil),             // 15: intentledger.v1.Attempt
-	(*Intent)(nil),              // 16: intentledger.v1.Intent
-	(*Span)(nil),                // 17: intentledger.v1.Span
-	(*Claim)(nil),               // 18: intentledger.v1.Claim
-	(*Follows)(nil),             // 19: intentledger.v1.Follows
-	(*Amended)(nil),             // 20: intentledger.v1.Amended
-	(*Need)(nil),                // 21: intentledger.v1.Need
-	(*BeginRequest)(nil),        // 22: intentledger.v1.BeginRequest
-	(*BeginResponse)(nil),       // 23: intentledger.v1.BeginResponse
-	(*RenewRequest)(nil),        // 24: intentledger.v1.RenewRequest
-	(*RenewResponse)(nil),       // 25: intentledger.v1.RenewResponse
-	(*Decision)(nil),            // 26: intentledger.v1.Decision
-	(*DecideRequest)(nil),       // 27: intentledger.v1.DecideRequest
-	(*DecideResponse)(nil),      // 28: intentledger.v1.DecideResponse
-	(*FinishRequest)(nil),       // 29: intentledger.v1.FinishRequest
-	(*CallOutcome)(nil),         // 30: intentledger.v1.CallOutcome
-	(*FinishResponse)(nil),      // 31: intentledger.v1.FinishResponse
-	(*ReleaseRequest)(nil),      // 32: intentledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),     // 33: intentledger.v1.ReleaseResponse
-	(*ClaimRequest)(nil),        // 34: intentledger.v1.ClaimRequest
-	(*Priced)(nil),              // 35: intentledger.v1.Priced
-	(*CheckTurnRequest)(nil),    // 36: intentledger.v1.CheckTurnRequest
-	(*TurnCall)(nil),            // 37: intentledger.v1.TurnCall
-	(*TurnRef)(nil),             // 38: intentledger.v1.TurnRef
-	(*OpenTurnRequest)(nil),     // 39: intentledger.v1.OpenTurnRequest
-	(*OpenTurnResponse)(nil),    // 40: intentledger.v1.OpenTurnResponse
-	(*EndTurnCallRequest)(nil),  // 41: intentledger.v1.EndTurnCallRequest
-	(*EndTurnCallResponse)(nil), // 42: intentledger.v1.EndTurnCallResponse
-	(*PauseTurnRequest)(nil),    // 43: intentledger.v1.PauseTurnRequest
-	(*PauseTurnResponse)(nil),   // 44: intentledger.v1.PauseTurnResponse
-	(*PausedTurn)(nil),          // 45: intentledger.v1.PausedTurn
-	(*CheckTurnResponse)(nil),   // 46: intentledger.v1.CheckTurnResponse
-	(*TurnVerdict)(nil),         // 47: intentledger.v1.TurnVerdict
-	(*ClaimAllRequest)(nil),     // 48: intentledger.v1.ClaimAllRequest
-	(*ClaimAllResponse)(nil),    // 49: intentledger.v1.ClaimAllResponse
-	(*DryRun)(nil),              // 50: intentledger.v1.DryRun
-	(*PlannedClaim)(nil),        // 51: intentledger.v1.PlannedClaim
-	(*ClaimResponse)(nil),       // 52: intentledger.v1.ClaimResponse
-	(*MarkRequest)(nil),         // 53: intentledger.v1.MarkRequest
-	(*MarkResponse)(nil),        // 54: intentledger.v1.MarkResponse
-	(*CommitRequest)(nil),       // 55: intentledger.v1.CommitRequest
-	(*CommitResponse)(nil),      // 56: intentledger.v1.CommitResponse
-	(*FailRequest)(nil),         // 57: intentledger.v1.FailRequest
-	(*FailResponse)(nil),        // 58: intentledger.v1.FailResponse
-	(*ResolveRequest)(nil),      // 59: intentledger.v1.ResolveRequest
-	(*Rebase)(nil),              // 60: intentledger.v1.Rebase
-	(*ResolveResponse)(nil),     // 61: intentledger.v1.ResolveResponse
-	(*ReportRequest)(nil),       // 62: intentledger.v1.ReportRequest
-	(*ReportResponse)(nil),      // 63: intentledger.v1.ReportResponse
-	(*Budget)(nil),              // 64: intentledger.v1.Budget
-	(*SetTaskRequest)(nil),      // 65: intentledger.v1.SetTaskRequest
-	(*Deadline)(nil),            // 66: intentledger.v1.Deadline
-	(*SetTaskResponse)(nil),     // 67: intentledger.v1.SetTaskResponse
-	(*GetTaskRequest)(nil),      // 68: intentledger.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),     // 69: intentledger.v1.GetTaskResponse
-	(*ListEffectsRequest)(nil),  // 70: intentledger.v1.ListEffectsRequest
-	(*ListEffectsResponse)(nil), // 71: intentledger.v1.ListEffectsResponse
-	(*Effect)(nil),              // 72: intentledger.v1.Effect
-	(*GetStandingRequest)(nil),  // 73: intentledger.v1.GetStandingRequest
-	(*GetStandingResponse)(nil), // 74: intentledger.v1.GetStandingResponse
-	(*Total)(nil),               // 75: intentledger.v1.Total
-	(*StandingEffect)(nil),      // 76: intentledger.v1.StandingEffect
-	(*SetProviderRequest)(nil),  // 77: intentledger.v1.SetProviderRequest
-	(*SetProviderResponse)(nil), // 78: intentledger.v1.SetProviderResponse
-	(*PollChoresRequest)(nil),   // 79: intentledger.v1.PollChoresRequest
-	(*PollChoresResponse)(nil),  // 80: intentledger.v1.PollChoresResponse
-	(*Chore)(nil),               // 81: intentledger.v1.Chore
-	(*Finding)(nil),             // 82: intentledger.v1.Finding
-	(*SettleRequest)(nil),       // 83: intentledger.v1.SettleRequest
-	(*SettleResponse)(nil),      // 84: intentledger.v1.SettleResponse
-	(*Refusal)(nil),             // 85: intentledger.v1.Refusal
-	nil,                         // 86: intentledger.v1.SetTaskRequest.BudgetsEntry
-	nil,                         // 87: intentledger.v1.SetTaskRequest.CurrenciesEntry
-	nil,                         // 88: intentledger.v1.GetStandingResponse.TotalsEntry
-	(*Part)(nil),                // 89: intentledger.v1.Part
-	(*Terms)(nil),               // 90: intentledger.v1.Terms
-	(*AccountRule)(nil),         // 91: intentledger.v1.AccountRule
-	(*Account)(nil),             // 92: intentledger.v1.Account
-	(*SlotHolder)(nil),          // 93: intentledger.v1.SlotHolder
-	(*ListEntriesRequest)(nil),  // 94: intentledger.v1.ListEntriesRequest
-	(*ListEntriesResponse)(nil), // 95: intentledger.v1.ListEntriesResponse
+	(IfUnknown)(0),              // 12: intentledger.v1.IfUnknown
+	(IfLeftOut)(0),              // 13: intentledger.v1.IfLeftOut
+	(ChoreKind)(0),              // 14: intentledger.v1.ChoreKind
+	(Outcome)(0),                // 15: intentledger.v1.Outcome
+	(Reason)(0),                 // 16: intentledger.v1.Reason
+	(*Attempt)(nil),             // 17: intentledger.v1.Attempt
+	(*Intent)(nil),              // 18: intentledger.v1.Intent
+	(*Span)(nil),                // 19: intentledger.v1.Span
+	(*Claim)(nil),               // 20: intentledger.v1.Claim
+	(*Follows)(nil),             // 21: intentledger.v1.Follows
+	(*Amended)(nil),             // 22: intentledger.v1.Amended
+	(*Need)(nil),                // 23: intentledger.v1.Need
+	(*BeginRequest)(nil),        // 24: intentledger.v1.BeginRequest
+	(*BeginResponse)(nil),       // 25: intentledger.v1.BeginResponse
+	(*RenewRequest)(nil),        // 26: intentledger.v1.RenewRequest
+	(*RenewResponse)(nil),       // 27: intentledger.v1.RenewResponse
+	(*Decision)(nil),            // 28: intentledger.v1.Decision
+	(*DecideRequest)(nil),       // 29: intentledger.v1.DecideRequest
+	(*DecideResponse)(nil),      // 30: intentledger.v1.DecideResponse
+	(*FinishRequest)(nil),       // 31: intentledger.v1.FinishRequest
+	(*CallOutcome)(nil),         // 32: intentledger.v1.CallOutcome
+	(*FinishResponse)(nil),      // 33: intentledger.v1.FinishResponse
+	(*ReleaseRequest)(nil),      // 34: intentledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),     // 35: intentledger.v1.ReleaseResponse
+	(*ClaimRequest)(nil),        // 36: intentledger.v1.ClaimRequest
+	(*OutsideSale)(nil),         // 37: intentledger.v1.OutsideSale
+	(*Priced)(nil),              // 38: intentledger.v1.Priced
+	(*CheckTurnRequest)(nil),    // 39: intentledger.v1.CheckTurnRequest
+	(*TurnCall)(nil),            // 40: intentledger.v1.TurnCall
+	(*TurnRef)(nil),             // 41: intentledger.v1.TurnRef
+	(*OpenTurnRequest)(nil),     // 42: intentledger.v1.OpenTurnRequest
+	(*OpenTurnResponse)(nil),    // 43: intentledger.v1.OpenTurnResponse
+	(*EndTurnCallRequest)(nil),  // 44: intentledger.v1.EndTurnCallRequest
+	(*EndTurnCallResponse)(nil), // 45: intentledger.v1.EndTurnCallResponse
+	(*PauseTurnRequest)(nil),    // 46: intentledger.v1.PauseTurnRequest
+	(*PauseTurnResponse)(nil),   // 47: intentledger.v1.PauseTurnResponse
+	(*PausedTurn)(nil),          // 48: intentledger.v1.PausedTurn
+	(*CheckTurnResponse)(nil),   // 49: intentledger.v1.CheckTurnResponse
+	(*TurnVerdict)(nil),         // 50: intentledger.v1.TurnVerdict
+	(*ClaimAllRequest)(nil),     // 51: intentledger.v1.ClaimAllRequest
+	(*ClaimAllResponse)(nil),    // 52: intentledger.v1.ClaimAllResponse
+	(*DryRun)(nil),              // 53: intentledger.v1.DryRun
+	(*PlannedClaim)(nil),        // 54: intentledger.v1.PlannedClaim
+	(*ClaimResponse)(nil),       // 55: intentledger.v1.ClaimResponse
+	(*MarkRequest)(nil),         // 56: intentledger.v1.MarkRequest
+	(*MarkResponse)(nil),        // 57: intentledger.v1.MarkResponse
+	(*CommitRequest)(nil),       // 58: intentledger.v1.CommitRequest
+	(*CommitResponse)(nil),      // 59: intentledger.v1.CommitResponse
+	(*FailRequest)(nil),         // 60: intentledger.v1.FailRequest
+	(*FailResponse)(nil),        // 61: intentledger.v1.FailResponse
+	(*ResolveRequest)(nil),      // 62: intentledger.v1.ResolveRequest
+	(*Rebase)(nil),              // 63: intentledger.v1.Rebase
+	(*ResolveResponse)(nil),     // 64: intentledger.v1.ResolveResponse
+	(*ReportRequest)(nil),       // 65: intentledger.v1.ReportRequest
+	(*ReportResponse)(nil),      // 66: intentledger.v1.ReportResponse
+	(*Budget)(nil),              // 67: intentledger.v1.Budget
+	(*SetTaskRequest)(nil),      // 68: intentledger.v1.SetTaskRequest
+	(*Deadline)(nil),            // 69: intentledger.v1.Deadline
+	(*SetTaskResponse)(nil),     // 70: intentledger.v1.SetTaskResponse
+	(*GetTaskRequest)(nil),      // 71: intentledger.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),     // 72: intentledger.v1.GetTaskResponse
+	(*ListEffectsRequest)(nil),  // 73: intentledger.v1.ListEffectsRequest
+	(*ListEffectsResponse)(nil), // 74: intentledger.v1.ListEffectsResponse
+	(*Effect)(nil),              // 75: intentledger.v1.Effect
+	(*GetStandingRequest)(nil),  // 76: intentledger.v1.GetStandingRequest
+	(*GetStandingResponse)(nil), // 77: intentledger.v1.GetStandingResponse
+	(*Total)(nil),               // 78: intentledger.v1.Total
+	(*StandingEffect)(nil),      // 79: intentledger.v1.StandingEffect
+	(*SetProviderRequest)(nil),  // 80: intentledger.v1.SetProviderRequest
+	(*SetProviderResponse)(nil), // 81: intentledger.v1.SetProviderResponse
+	(*PollChoresRequest)(nil),   // 82: intentledger.v1.PollChoresRequest
+	(*PollChoresResponse)(nil),  // 83: intentledger.v1.PollChoresResponse
+	(*Chore)(nil),               // 84: intentledger.v1.Chore
+	(*Finding)(nil),             // 85: intentledger.v1.Finding
+	(*SettleRequest)(nil),       // 86: intentledger.v1.SettleRequest
+	(*SettleResponse)(nil),      // 87: intentledger.v1.SettleResponse
+	(*Refusal)(nil),             // 88: intentledger.v1.Refusal
+	nil,                         // 89: intentledger.v1.SetTaskRequest.BudgetsEntry
+	nil,                         // 90: intentledger.v1.SetTaskRequest.CurrenciesEntry
+	nil,                         // 91: intentledger.v1.GetStandingResponse.TotalsEntry
+	(*Part)(nil),                // 92: intentledger.v1.Part
+	(*Terms)(nil),               // 93: intentledger.v1.Terms
+	(*AccountRule)(nil),         // 94: intentledger.v1.AccountRule
+	(*Account)(nil),             // 95: intentledger.v1.Account
+	(*SlotHolder)(nil),          // 96: intentledger.v1.SlotHolder
+	(*ListEntriesRequest)(nil),  // 97: intentledger.v1.ListEntriesRequest
+	(*ListEntriesResponse)(nil), // 98: intentledger.v1.ListEntriesResponse
 }
 var file_intentledger_v1_ledger_proto_depIdxs = []int32{
-	17,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
-	16,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
+	19,  // 0: intentledger.v1.Intent.span:type_name -> intentledger.v1.Span
+	18,  // 1: intentledger.v1.Claim.intent:type_name -> intentledger.v1.Intent
 	0,   // 2: intentledger.v1.Claim.state:type_name -> intentledger.v1.ClaimState
-	19,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
-	20,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
+	21,  // 3: intentledger.v1.Claim.follows:type_name -> intentledger.v1.Follows
+	22,  // 4: intentledger.v1.Claim.amended:type_name -> intentledger.v1.Amended
 	1,   // 5: intentledger.v1.Claim.loose_ends:type_name -> intentledger.v1.LooseEnd
-	89,  // 6: intentledger.v1.Claim.part:type_name -> intentledger.v1.Part
+	92,  // 6: intentledger.v1.Claim.part:type_name -> intentledger.v1.Part
 	2,   // 7: intentledger.v1.Follows.how:type_name -> intentledger.v1.Succession
-	89,  // 8: intentledger.v1.Amended.part:type_name -> intentledger.v1.Part
-	16,  // 9: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
-	16,  // 10: intentledger.v1.BeginRequest.requires:type_name -> intentledger.v1.Intent
-	34,  // 11: intentledger.v1.BeginRequest.claim:type_name -> intentledger.v1.ClaimRequest
-	34,  // 12: intentledger.v1.BeginRequest.compare:type_name -> intentledger.v1.ClaimRequest
-	26,  // 13: intentledger.v1.BeginRequest.decisions:type_name -> intentledger.v1.Decision
-	15,  // 14: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
-	26,  // 15: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
-	18,  // 16: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
-	18,  // 17: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
-	45,  // 18: intentledger.v1.BeginResponse.paused:type_name -> intentledger.v1.PausedTurn
-	52,  // 19: intentledger.v1.BeginResponse.claim:type_name -> intentledger.v1.ClaimResponse
-	15,  // 20: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
-	15,  // 21: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
-	15,  // 22: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
-	15,  // 23: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
-	26,  // 24: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
-	26,  // 25: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
-	15,  // 26: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
-	16,  // 27: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
-	30,  // 28: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
-	26,  // 29: intentledger.v1.FinishRequest.decisions:type_name -> intentledger.v1.Decision
+	92,  // 8: intentledger.v1.Amended.part:type_name -> intentledger.v1.Part
+	18,  // 9: intentledger.v1.Need.intent:type_name -> intentledger.v1.Intent
+	18,  // 10: intentledger.v1.BeginRequest.requires:type_name -> intentledger.v1.Intent
+	36,  // 11: intentledger.v1.BeginRequest.claim:type_name -> intentledger.v1.ClaimRequest
+	36,  // 12: intentledger.v1.BeginRequest.compare:type_name -> intentledger.v1.ClaimRequest
+	28,  // 13: intentledger.v1.BeginRequest.decisions:type_name -> intentledger.v1.Decision
+	17,  // 14: intentledger.v1.BeginResponse.attempt:type_name -> intentledger.v1.Attempt
+	28,  // 15: intentledger.v1.BeginResponse.decisions:type_name -> intentledger.v1.Decision
+	20,  // 16: intentledger.v1.BeginResponse.inherited:type_name -> intentledger.v1.Claim
+	20,  // 17: intentledger.v1.BeginResponse.cancelled:type_name -> intentledger.v1.Claim
+	48,  // 18: intentledger.v1.BeginResponse.paused:type_name -> intentledger.v1.PausedTurn
+	55,  // 19: intentledger.v1.BeginResponse.claim:type_name -> intentledger.v1.ClaimResponse
+	17,  // 20: intentledger.v1.RenewRequest.attempts:type_name -> intentledger.v1.Attempt
+	17,  // 21: intentledger.v1.RenewResponse.fenced:type_name -> intentledger.v1.Attempt
+	17,  // 22: intentledger.v1.RenewResponse.unreached:type_name -> intentledger.v1.Attempt
+	17,  // 23: intentledger.v1.DecideRequest.attempt:type_name -> intentledger.v1.Attempt
+	28,  // 24: intentledger.v1.DecideRequest.decision:type_name -> intentledger.v1.Decision
+	28,  // 25: intentledger.v1.DecideResponse.decision:type_name -> intentledger.v1.Decision
+	17,  // 26: intentledger.v1.FinishRequest.attempt:type_name -> intentledger.v1.Attempt
+	18,  // 27: intentledger.v1.FinishRequest.requires:type_name -> intentledger.v1.Intent
+	32,  // 28: intentledger.v1.FinishRequest.calls:type_name -> intentledger.v1.CallOutcome
+	28,  // 29: intentledger.v1.FinishRequest.decisions:type_name -> intentledger.v1.Decision
 	3,   // 30: intentledger.v1.CallOutcome.end:type_name -> intentledger.v1.CallEnd
-	16,  // 31: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
-	90,  // 32: intentledger.v1.CallOutcome.terms:type_name -> intentledger.v1.Terms
-	15,  // 33: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 34: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
-	16,  // 35: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
-	26,  // 36: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
-	50,  // 37: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
-	21,  // 38: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
-	19,  // 39: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
+	18,  // 31: intentledger.v1.CallOutcome.intent:type_name -> intentledger.v1.Intent
+	93,  // 32: intentledger.v1.CallOutcome.terms:type_name -> intentledger.v1.Terms
+	17,  // 33: intentledger.v1.ReleaseRequest.attempt:type_name -> intentledger.v1.Attempt
+	17,  // 34: intentledger.v1.ClaimRequest.attempt:type_name -> intentledger.v1.Attempt
+	18,  // 35: intentledger.v1.ClaimRequest.intent:type_name -> intentledger.v1.Intent
+	28,  // 36: intentledger.v1.ClaimRequest.decisions:type_name -> intentledger.v1.Decision
+	53,  // 37: intentledger.v1.ClaimRequest.dry:type_name -> intentledger.v1.DryRun
+	23,  // 38: intentledger.v1.ClaimRequest.needs:type_name -> intentledger.v1.Need
+	21,  // 39: intentledger.v1.ClaimRequest.follows:type_name -> intentledger.v1.Follows
 	6,   // 40: intentledger.v1.ClaimRequest.if_differs:type_name -> intentledger.v1.IfDiffers
-	35,  // 41: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
+	38,  // 41: intentledger.v1.ClaimRequest.priced_on:type_name -> intentledger.v1.Priced
 	4,   // 42: intentledger.v1.ClaimRequest.start_unread:type_name -> intentledger.v1.StartUnread
-	90,  // 43: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
-	38,  // 44: intentledger.v1.ClaimRequest.turn:type_name -> intentledger.v1.TurnRef
+	93,  // 43: intentledger.v1.ClaimRequest.terms:type_name -> intentledger.v1.Terms
+	41,  // 44: intentledger.v1.ClaimRequest.turn:type_name -> intentledger.v1.TurnRef
 	5,   // 45: intentledger.v1.ClaimRequest.guard:type_name -> intentledger.v1.Guard
-	15,  // 46: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	37,  // 47: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	34,  // 48: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
-	7,   // 49: intentledger.v1.TurnCall.end:type_name -> intentledger.v1.TurnCallEnd
-	15,  // 50: intentledger.v1.OpenTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	37,  // 51: intentledger.v1.OpenTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	38,  // 52: intentledger.v1.OpenTurnRequest.within:type_name -> intentledger.v1.TurnRef
-	47,  // 53: intentledger.v1.OpenTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	15,  // 54: intentledger.v1.EndTurnCallRequest.attempt:type_name -> intentledger.v1.Attempt
-	38,  // 55: intentledger.v1.EndTurnCallRequest.call:type_name -> intentledger.v1.TurnRef
-	7,   // 56: intentledger.v1.EndTurnCallRequest.end:type_name -> intentledger.v1.TurnCallEnd
-	15,  // 57: intentledger.v1.PauseTurnRequest.attempt:type_name -> intentledger.v1.Attempt
-	37,  // 58: intentledger.v1.PauseTurnRequest.calls:type_name -> intentledger.v1.TurnCall
-	47,  // 59: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
-	85,  // 60: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
-	52,  // 61: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
-	34,  // 62: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
-	52,  // 63: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
-	51,  // 64: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
-	16,  // 65: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
-	18,  // 66: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
-	18,  // 67: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
-	18,  // 68: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
-	18,  // 69: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
-	15,  // 70: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
-	15,  // 71: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
-	16,  // 72: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
-	18,  // 73: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
-	15,  // 74: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
-	18,  // 75: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
-	15,  // 76: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
-	8,   // 77: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
-	60,  // 78: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
-	38,  // 79: intentledger.v1.ResolveRequest.turn:type_name -> intentledger.v1.TurnRef
-	21,  // 80: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
-	18,  // 81: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
-	9,   // 82: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
-	90,  // 83: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
-	18,  // 84: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
-	86,  // 85: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
-	10,  // 86: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
-	87,  // 87: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
-	66,  // 88: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
-	16,  // 89: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
-	11,  // 90: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
-	64,  // 91: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
-	18,  // 92: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
-	66,  // 93: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
-	16,  // 94: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
-	72,  // 95: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
-	18,  // 96: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
-	16,  // 97: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
-	34,  // 98: intentledger.v1.GetStandingRequest.preview:type_name -> intentledger.v1.ClaimRequest
-	76,  // 99: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
-	88,  // 100: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
-	75,  // 101: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
-	75,  // 102: intentledger.v1.GetStandingResponse.uncommitted_totals:type_name -> intentledger.v1.Total
-	52,  // 103: intentledger.v1.GetStandingResponse.preview:type_name -> intentledger.v1.ClaimResponse
-	18,  // 104: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
-	91,  // 105: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
-	81,  // 106: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
-	12,  // 107: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
-	18,  // 108: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
-	13,  // 109: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
-	82,  // 110: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
-	18,  // 111: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
-	14,  // 112: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
-	18,  // 113: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
-	18,  // 114: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
-	16,  // 115: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
-	18,  // 116: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
-	92,  // 117: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
-	93,  // 118: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
-	0,   // 119: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
-	22,  // 120: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
-	24,  // 121: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
-	27,  // 122: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
-	29,  // 123: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
-	32,  // 124: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
-	34,  // 125: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
-	48,  // 126: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
-	36,  // 127: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
-	53,  // 128: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
-	55,  // 129: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
-	57,  // 130: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
-	59,  // 131: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
-	62,  // 132: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
-	39,  // 133: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
-	41,  // 134: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
-	43,  // 135: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
-	65,  // 136: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
-	68,  // 137: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
-	70,  // 138: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
-	94,  // 139: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
-	73,  // 140: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
-	77,  // 141: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
-	79,  // 142: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
-	83,  // 143: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
-	23,  // 144: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
-	25,  // 145: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
-	28,  // 146: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
-	31,  // 147: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
-	33,  // 148: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
-	52,  // 149: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
-	49,  // 150: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
-	46,  // 151: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
-	54,  // 152: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
-	56,  // 153: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
-	58,  // 154: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
-	61,  // 155: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
-	63,  // 156: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
-	40,  // 157: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
-	42,  // 158: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
-	44,  // 159: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
-	67,  // 160: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
-	69,  // 161: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
-	71,  // 162: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
-	95,  // 163: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
-	74,  // 164: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
-	78,  // 165: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
-	80,  // 166: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
-	84,  // 167: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
-	144, // [144:168] is the sub-list for method output_type
-	120, // [120:144] is the sub-list for method input_type
-	120, // [120:120] is the sub-list for extension type_name
-	120, // [120:120] is the sub-list for extension extendee
-	0,   // [0:120] is the sub-list for field type_name
+	23,  // 46: intentledger.v1.ClaimRequest.after:type_name -> intentledger.v1.Need
+	37,  // 47: intentledger.v1.ClaimRequest.outside_sale:type_name -> intentledger.v1.OutsideSale
+	17,  // 48: intentledger.v1.CheckTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	40,  // 49: intentledger.v1.CheckTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	36,  // 50: intentledger.v1.TurnCall.claim:type_name -> intentledger.v1.ClaimRequest
+	7,   // 51: intentledger.v1.TurnCall.end:type_name -> intentledger.v1.TurnCallEnd
+	17,  // 52: intentledger.v1.OpenTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	40,  // 53: intentledger.v1.OpenTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	41,  // 54: intentledger.v1.OpenTurnRequest.within:type_name -> intentledger.v1.TurnRef
+	50,  // 55: intentledger.v1.OpenTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	17,  // 56: intentledger.v1.EndTurnCallRequest.attempt:type_name -> intentledger.v1.Attempt
+	41,  // 57: intentledger.v1.EndTurnCallRequest.call:type_name -> intentledger.v1.TurnRef
+	7,   // 58: intentledger.v1.EndTurnCallRequest.end:type_name -> intentledger.v1.TurnCallEnd
+	17,  // 59: intentledger.v1.PauseTurnRequest.attempt:type_name -> intentledger.v1.Attempt
+	40,  // 60: intentledger.v1.PauseTurnRequest.calls:type_name -> intentledger.v1.TurnCall
+	50,  // 61: intentledger.v1.CheckTurnResponse.verdicts:type_name -> intentledger.v1.TurnVerdict
+	88,  // 62: intentledger.v1.TurnVerdict.refusal:type_name -> intentledger.v1.Refusal
+	55,  // 63: intentledger.v1.TurnVerdict.answer:type_name -> intentledger.v1.ClaimResponse
+	36,  // 64: intentledger.v1.ClaimAllRequest.claims:type_name -> intentledger.v1.ClaimRequest
+	55,  // 65: intentledger.v1.ClaimAllResponse.claims:type_name -> intentledger.v1.ClaimResponse
+	54,  // 66: intentledger.v1.DryRun.beside:type_name -> intentledger.v1.PlannedClaim
+	18,  // 67: intentledger.v1.PlannedClaim.intent:type_name -> intentledger.v1.Intent
+	20,  // 68: intentledger.v1.ClaimResponse.claim:type_name -> intentledger.v1.Claim
+	20,  // 69: intentledger.v1.ClaimResponse.needs:type_name -> intentledger.v1.Claim
+	20,  // 70: intentledger.v1.ClaimResponse.amended_to:type_name -> intentledger.v1.Claim
+	20,  // 71: intentledger.v1.ClaimResponse.cancelled:type_name -> intentledger.v1.Claim
+	17,  // 72: intentledger.v1.MarkRequest.attempt:type_name -> intentledger.v1.Attempt
+	17,  // 73: intentledger.v1.CommitRequest.attempt:type_name -> intentledger.v1.Attempt
+	18,  // 74: intentledger.v1.CommitRequest.requires:type_name -> intentledger.v1.Intent
+	20,  // 75: intentledger.v1.CommitResponse.claim:type_name -> intentledger.v1.Claim
+	17,  // 76: intentledger.v1.FailRequest.attempt:type_name -> intentledger.v1.Attempt
+	20,  // 77: intentledger.v1.FailResponse.claim:type_name -> intentledger.v1.Claim
+	17,  // 78: intentledger.v1.ResolveRequest.attempt:type_name -> intentledger.v1.Attempt
+	8,   // 79: intentledger.v1.ResolveRequest.resolution:type_name -> intentledger.v1.Resolution
+	63,  // 80: intentledger.v1.ResolveRequest.rebase:type_name -> intentledger.v1.Rebase
+	41,  // 81: intentledger.v1.ResolveRequest.turn:type_name -> intentledger.v1.TurnRef
+	23,  // 82: intentledger.v1.Rebase.needs:type_name -> intentledger.v1.Need
+	20,  // 83: intentledger.v1.ResolveResponse.claim:type_name -> intentledger.v1.Claim
+	9,   // 84: intentledger.v1.ReportRequest.outcome:type_name -> intentledger.v1.Report
+	93,  // 85: intentledger.v1.ReportRequest.terms:type_name -> intentledger.v1.Terms
+	20,  // 86: intentledger.v1.ReportResponse.claim:type_name -> intentledger.v1.Claim
+	89,  // 87: intentledger.v1.SetTaskRequest.budgets:type_name -> intentledger.v1.SetTaskRequest.BudgetsEntry
+	10,  // 88: intentledger.v1.SetTaskRequest.gate:type_name -> intentledger.v1.Gate
+	90,  // 89: intentledger.v1.SetTaskRequest.currencies:type_name -> intentledger.v1.SetTaskRequest.CurrenciesEntry
+	69,  // 90: intentledger.v1.SetTaskRequest.deadline:type_name -> intentledger.v1.Deadline
+	18,  // 91: intentledger.v1.Deadline.requires:type_name -> intentledger.v1.Intent
+	11,  // 92: intentledger.v1.Deadline.otherwise:type_name -> intentledger.v1.Overdue
+	67,  // 93: intentledger.v1.GetTaskResponse.budgets:type_name -> intentledger.v1.Budget
+	20,  // 94: intentledger.v1.GetTaskResponse.open:type_name -> intentledger.v1.Claim
+	69,  // 95: intentledger.v1.GetTaskResponse.deadline:type_name -> intentledger.v1.Deadline
+	18,  // 96: intentledger.v1.GetTaskResponse.overdue:type_name -> intentledger.v1.Intent
+	75,  // 97: intentledger.v1.ListEffectsResponse.effects:type_name -> intentledger.v1.Effect
+	20,  // 98: intentledger.v1.Effect.claim:type_name -> intentledger.v1.Claim
+	18,  // 99: intentledger.v1.GetStandingRequest.overlapping:type_name -> intentledger.v1.Intent
+	36,  // 100: intentledger.v1.GetStandingRequest.preview:type_name -> intentledger.v1.ClaimRequest
+	79,  // 101: intentledger.v1.GetStandingResponse.effects:type_name -> intentledger.v1.StandingEffect
+	91,  // 102: intentledger.v1.GetStandingResponse.totals:type_name -> intentledger.v1.GetStandingResponse.TotalsEntry
+	78,  // 103: intentledger.v1.GetStandingResponse.totals_by_budget:type_name -> intentledger.v1.Total
+	78,  // 104: intentledger.v1.GetStandingResponse.uncommitted_totals:type_name -> intentledger.v1.Total
+	55,  // 105: intentledger.v1.GetStandingResponse.preview:type_name -> intentledger.v1.ClaimResponse
+	20,  // 106: intentledger.v1.StandingEffect.claim:type_name -> intentledger.v1.Claim
+	94,  // 107: intentledger.v1.SetProviderRequest.account_rules:type_name -> intentledger.v1.AccountRule
+	12,  // 108: intentledger.v1.SetProviderRequest.if_unknown:type_name -> intentledger.v1.IfUnknown
+	13,  // 109: intentledger.v1.SetProviderRequest.if_left_out:type_name -> intentledger.v1.IfLeftOut
+	84,  // 110: intentledger.v1.PollChoresResponse.chores:type_name -> intentledger.v1.Chore
+	14,  // 111: intentledger.v1.Chore.kind:type_name -> intentledger.v1.ChoreKind
+	20,  // 112: intentledger.v1.Chore.claim:type_name -> intentledger.v1.Claim
+	15,  // 113: intentledger.v1.Finding.outcome:type_name -> intentledger.v1.Outcome
+	85,  // 114: intentledger.v1.SettleRequest.findings:type_name -> intentledger.v1.Finding
+	20,  // 115: intentledger.v1.SettleResponse.claims:type_name -> intentledger.v1.Claim
+	16,  // 116: intentledger.v1.Refusal.reason:type_name -> intentledger.v1.Reason
+	20,  // 117: intentledger.v1.Refusal.claims:type_name -> intentledger.v1.Claim
+	20,  // 118: intentledger.v1.Refusal.standing:type_name -> intentledger.v1.Claim
+	18,  // 119: intentledger.v1.Refusal.missing:type_name -> intentledger.v1.Intent
+	20,  // 120: intentledger.v1.Refusal.cancelled:type_name -> intentledger.v1.Claim
+	95,  // 121: intentledger.v1.Refusal.account:type_name -> intentledger.v1.Account
+	96,  // 122: intentledger.v1.Refusal.holder:type_name -> intentledger.v1.SlotHolder
+	0,   // 123: intentledger.v1.Refusal.holder_state:type_name -> intentledger.v1.ClaimState
+	24,  // 124: intentledger.v1.Ledger.Begin:input_type -> intentledger.v1.BeginRequest
+	26,  // 125: intentledger.v1.Ledger.Renew:input_type -> intentledger.v1.RenewRequest
+	29,  // 126: intentledger.v1.Ledger.Decide:input_type -> intentledger.v1.DecideRequest
+	31,  // 127: intentledger.v1.Ledger.Finish:input_type -> intentledger.v1.FinishRequest
+	34,  // 128: intentledger.v1.Ledger.Release:input_type -> intentledger.v1.ReleaseRequest
+	36,  // 129: intentledger.v1.Ledger.Claim:input_type -> intentledger.v1.ClaimRequest
+	51,  // 130: intentledger.v1.Ledger.ClaimAll:input_type -> intentledger.v1.ClaimAllRequest
+	39,  // 131: intentledger.v1.Ledger.CheckTurn:input_type -> intentledger.v1.CheckTurnRequest
+	56,  // 132: intentledger.v1.Ledger.Mark:input_type -> intentledger.v1.MarkRequest
+	58,  // 133: intentledger.v1.Ledger.Commit:input_type -> intentledger.v1.CommitRequest
+	60,  // 134: intentledger.v1.Ledger.Fail:input_type -> intentledger.v1.FailRequest
+	62,  // 135: intentledger.v1.Ledger.Resolve:input_type -> intentledger.v1.ResolveRequest
+	65,  // 136: intentledger.v1.Ledger.Report:input_type -> intentledger.v1.ReportRequest
+	42,  // 137: intentledger.v1.Ledger.OpenTurn:input_type -> intentledger.v1.OpenTurnRequest
+	44,  // 138: intentledger.v1.Ledger.EndTurnCall:input_type -> intentledger.v1.EndTurnCallRequest
+	46,  // 139: intentledger.v1.Ledger.PauseTurn:input_type -> intentledger.v1.PauseTurnRequest
+	68,  // 140: intentledger.v1.Ledger.SetTask:input_type -> intentledger.v1.SetTaskRequest
+	71,  // 141: intentledger.v1.Ledger.GetTask:input_type -> intentledger.v1.GetTaskRequest
+	73,  // 142: intentledger.v1.Ledger.ListEffects:input_type -> intentledger.v1.ListEffectsRequest
+	97,  // 143: intentledger.v1.Ledger.ListEntries:input_type -> intentledger.v1.ListEntriesRequest
+	76,  // 144: intentledger.v1.Ledger.GetStanding:input_type -> intentledger.v1.GetStandingRequest
+	80,  // 145: intentledger.v1.Ledger.SetProvider:input_type -> intentledger.v1.SetProviderRequest
+	82,  // 146: intentledger.v1.Ledger.PollChores:input_type -> intentledger.v1.PollChoresRequest
+	86,  // 147: intentledger.v1.Ledger.Settle:input_type -> intentledger.v1.SettleRequest
+	25,  // 148: intentledger.v1.Ledger.Begin:output_type -> intentledger.v1.BeginResponse
+	27,  // 149: intentledger.v1.Ledger.Renew:output_type -> intentledger.v1.RenewResponse
+	30,  // 150: intentledger.v1.Ledger.Decide:output_type -> intentledger.v1.DecideResponse
+	33,  // 151: intentledger.v1.Ledger.Finish:output_type -> intentledger.v1.FinishResponse
+	35,  // 152: intentledger.v1.Ledger.Release:output_type -> intentledger.v1.ReleaseResponse
+	55,  // 153: intentledger.v1.Ledger.Claim:output_type -> intentledger.v1.ClaimResponse
+	52,  // 154: intentledger.v1.Ledger.ClaimAll:output_type -> intentledger.v1.ClaimAllResponse
+	49,  // 155: intentledger.v1.Ledger.CheckTurn:output_type -> intentledger.v1.CheckTurnResponse
+	57,  // 156: intentledger.v1.Ledger.Mark:output_type -> intentledger.v1.MarkResponse
+	59,  // 157: intentledger.v1.Ledger.Commit:output_type -> intentledger.v1.CommitResponse
+	61,  // 158: intentledger.v1.Ledger.Fail:output_type -> intentledger.v1.FailResponse
+	64,  // 159: intentledger.v1.Ledger.Resolve:output_type -> intentledger.v1.ResolveResponse
+	66,  // 160: intentledger.v1.Ledger.Report:output_type -> intentledger.v1.ReportResponse
+	43,  // 161: intentledger.v1.Ledger.OpenTurn:output_type -> intentledger.v1.OpenTurnResponse
+	45,  // 162: intentledger.v1.Ledger.EndTurnCall:output_type -> intentledger.v1.EndTurnCallResponse
+	47,  // 163: intentledger.v1.Ledger.PauseTurn:output_type -> intentledger.v1.PauseTurnResponse
+	70,  // 164: intentledger.v1.Ledger.SetTask:output_type -> intentledger.v1.SetTaskResponse
+	72,  // 165: intentledger.v1.Ledger.GetTask:output_type -> intentledger.v1.GetTaskResponse
+	74,  // 166: intentledger.v1.Ledger.ListEffects:output_type -> intentledger.v1.ListEffectsResponse
+	98,  // 167: intentledger.v1.Ledger.ListEntries:output_type -> intentledger.v1.ListEntriesResponse
+	77,  // 168: intentledger.v1.Ledger.GetStanding:output_type -> intentledger.v1.GetStandingResponse
+	81,  // 169: intentledger.v1.Ledger.SetProvider:output_type -> intentledger.v1.SetProviderResponse
+	83,  // 170: intentledger.v1.Ledger.PollChores:output_type -> intentledger.v1.PollChoresResponse
+	87,  // 171: intentledger.v1.Ledger.Settle:output_type -> intentledger.v1.SettleResponse
+	148, // [148:172] is the sub-list for method output_type
+	124, // [124:148] is the sub-list for method input_type
+	124, // [124:124] is the sub-list for extension type_name
+	124, // [124:124] is the sub-list for extension extendee
+	0,   // [0:124] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_ledger_proto_init() }
@@ -7680,20 +7947,20 @@ func file_intentledger_v1_ledger_proto_init() {
 	file_intentledger_v1_accounts_proto_init()
 	file_intentledger_v1_money_proto_init()
 	file_intentledger_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[57].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{}
-	file_intentledger_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
+	file_intentledger_v1_ledger_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_ledger_proto_rawDesc), len(file_intentledger_v1_ledger_proto_rawDesc)),
-			NumEnums:      15,
-			NumMessages:   74,
+			NumEnums:      17,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

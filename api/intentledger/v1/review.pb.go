@@ -125,6 +125,7 @@ const (
 	Cause_CAUSE_FENCED         Cause = 19 // By an operator.
 	Cause_CAUSE_RELEASED_HOLD  Cause = 21 // The hold was released with nothing captured.
 	Cause_CAUSE_NEEDS_GREW     Cause = 20 // An effect has been added that the claim's needs match.
+	Cause_CAUSE_ASSUMED        Cause = 30 // By its provider's if_unknown.
 )
 
 // Enum value maps for Cause.
@@ -151,6 +152,7 @@ var (
 		19: "CAUSE_FENCED",
 		21: "CAUSE_RELEASED_HOLD",
 		20: "CAUSE_NEEDS_GREW",
+		30: "CAUSE_ASSUMED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":    0,
@@ -174,6 +176,7 @@ var (
 		"CAUSE_FENCED":         19,
 		"CAUSE_RELEASED_HOLD":  21,
 		"CAUSE_NEEDS_GREW":     20,
+		"CAUSE_ASSUMED":        30,
 	}
 )
 
@@ -2524,7 +2527,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x12EVENT_KIND_RELATED\x10\t\x12\x16\n" +
 	"\x12EVENT_KIND_REFUSED\x10\n" +
 	"\x12\x13\n" +
-	"\x0fEVENT_KIND_TURN\x10F*\xa7\x03\n" +
+	"\x0fEVENT_KIND_TURN\x10F*\xba\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_FINISHED\x10\x01\x12\x12\n" +
@@ -2549,7 +2552,8 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x0fCAUSE_SUCCEEDED\x10\x12\x12\x10\n" +
 	"\fCAUSE_FENCED\x10\x13\x12\x17\n" +
 	"\x13CAUSE_RELEASED_HOLD\x10\x15\x12\x14\n" +
-	"\x10CAUSE_NEEDS_GREW\x10\x14*\x96\x03\n" +
+	"\x10CAUSE_NEEDS_GREW\x10\x14\x12\x11\n" +
+	"\rCAUSE_ASSUMED\x10\x1e*\x96\x03\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x10WAIT_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12WAIT_CHECK_PENDING\x10\x01\x12\x12\n" +

@@ -55,7 +55,7 @@ func appendFlags(line []byte, c *v1.Claim, state string) []byte {
 	for _, flag := range [...]struct {
 		name string
 		set  bool
-	}{{state, state != ""}, {"pending", c.Pending}, {"unfounded", c.Unfounded}, {"ended", c.Ended}, {"disputed", c.Disputed}} {
+	}{{state, state != ""}, {"assumed, never confirmed", c.Assumed}, {"pending", c.Pending}, {"unfounded", c.Unfounded}, {"ended", c.Ended}, {"disputed", c.Disputed}} {
 		if flag.set {
 			line, before = append(append(line, before...), flag.name...), ", "
 		}

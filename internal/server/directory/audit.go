@@ -98,7 +98,7 @@ func (d draft) setProviderOnRecord(namespace string, asked *v1.SetProviderReques
 			return refusal
 		}
 	}
-	d.audit(v1.AuditKind_AUDIT_KIND_PROVIDER, namespace, asked.Name, changeInWords(before, Heeded(d.Providers[place].Settings), "name", "version"))
+	d.audit(v1.AuditKind_AUDIT_KIND_PROVIDER, namespace, asked.Name, changeInWords(before, Heeded(d.Providers[place].Settings), "name", "version", "ordered_by"))
 	return result
 }
 

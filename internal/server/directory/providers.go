@@ -52,9 +52,11 @@ func (d draft) setProvider(namespace string, asked *v1.SetProviderRequest) *v1.R
 	ifVersion := asked.IfVersion
 	asked.IfVersion = nil
 	if !known {
+		d.signOrder(nil, asked)
 		return d.addProvider(namespace, asked)
 	}
 	current := Heeded(d.Providers[place].Settings)
+	d.signOrder(current, asked)
 	if ifVersion != nil && *ifVersion != current.Version {
 		return refuseStaleEdit(current, asked)
 	}
@@ -72,6 +74,18 @@ func (d draft) setProvider(namespace string, asked *v1.SetProviderRequest) *v1.R
 		message += ". Only its stricter settings were applied"
 	}
 	return conflict(message, kept.Version)
+}
+
+// signOrder names the key that first set if_unknown. current may be nil. A restore has no actor, and brings the name.
+func (d draft) signOrder(current, asked *v1.SetProviderRequest) {
+	switch {
+	case asked.IfUnknown == v1.IfUnknown_IF_UNKNOWN_UNSPECIFIED:
+		asked.OrderedBy = ""
+	case asked.IfUnknown == current.GetIfUnknown():
+		asked.OrderedBy = current.OrderedBy
+	case d.actor != "":
+		asked.OrderedBy = d.actor
+	}
 }
 
 // refuseStaleEdit lets through only a request for what stands, which may be the repeat of the one that set it.

@@ -67,7 +67,7 @@ func explain(w *wire.Waiter) (wait v1.Wait, why, remedy string) {
 	case doubt && w.NoCheck:
 		return v1.Wait_WAIT_PROVIDER_UNSURE,
 			"Nobody knows whether " + p + " acted, and its worker has no check. Only a person can settle this.",
-			"To free it, " + byHand + "."
+			"To free it, " + byHand + ". For calls without money, the provider's owner may set if_unknown."
 	case c.TokenUnread && (last == v1.Outcome_OUTCOME_ABSENT || last == v1.Outcome_OUTCOME_BARRED):
 		return v1.Wait_WAIT_SEARCH_ONLY,
 			"Its tool timed out or died without reading its token, so a search at " + p + " may miss a call that was made.",

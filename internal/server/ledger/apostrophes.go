@@ -133,7 +133,9 @@ func eachIntent(request any, visit func(*v1.Intent)) {
 	switch r := request.(type) {
 	case *v1.ClaimRequest:
 		visit(r.GetIntent())
-		needs = r.GetNeeds()
+		if needs = r.GetNeeds(); len(r.GetAfter()) > 0 {
+			needs = slices.Concat(needs, r.After)
+		}
 		for _, planned := range r.GetDry().GetBeside() {
 			visit(planned.Intent)
 		}

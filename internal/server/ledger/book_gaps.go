@@ -56,7 +56,7 @@ func (t rulebook) mayFallInGap(r *v1.ClaimRequest, v *claimVerdict) bool {
 	if !s.book.hasGap() || s.book.abandoned || !s.isRetry() || !isBooked(r) || v.resumes != nil || r.Dry.GetNeedsOnly() && v.unmet == nil {
 		return false
 	}
-	if t.owesNothing(s) { // A cancel that is still to come does not count. A retry that goes by what stands could never repeat it.
+	if len(t.stillOwed(s)) == 0 { // A cancel that is still to come does not count. A retry that goes by what stands could never repeat it.
 		return false
 	}
 	kind := kindHash(v.slot.kind)
@@ -107,7 +107,7 @@ func (s *step) flagIfUncompared(booked bool) flags {
 }
 
 func (x *call) refuseInGap(v *claimVerdict) *v1.Result {
-	return x.refuse(v1.Reason_REASON_DRIFT, x.firstOwed(v.step, "", func(*claim) bool { return true }),
+	return x.refuse(v1.Reason_REASON_DRIFT, x.stillOwed(v.step),
 		"an earlier attempt of %s/%s went on from a refusal that is not on record, which may have been this call's; "+
 			"first repeat, keep or cancel the effects of that attempt, or make this call in a new step", x.key.Name, v.step.name)
 }

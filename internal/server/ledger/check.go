@@ -83,7 +83,8 @@ func (x *call) moverOf(f *fact, c *claim) (by core.Mover, live bool) {
 		return core.Attempt, x.live.get(f.attempt) != nil
 	case f.cause >= causeFinding && f.manual:
 		return core.Person, false
-	case f.cause >= causeFinding || f.cause == causeReport || f.cause == causeRefusedCommit:
+	case f.cause >= causeFinding || f.cause == causeReport || f.cause == causeRefusedCommit,
+		f.cause == causeAssumed && f.status.state == compensated: // A decline that came too late.
 		return core.Provider, false
 	}
 	return core.Ledger, false

@@ -13,6 +13,7 @@ type details struct {
 	opened        offset // Its last fact from before entries, if money had moved by then.
 	reportedID    uint32 // A hash of the receipt that its provider first reported.
 	failedCancels uint32
+	assumedBy     string // See assumed.go. It is stored from level 7 on.
 	strictDetails
 }
 
@@ -28,15 +29,15 @@ type strictDetails struct {
 	share      int64   // What its budget keeps for its replacement, if that is more than its own amount.
 }
 
-// storesStrictDetails is a bit of the stored number of failed cancels.
-const storesStrictDetails = 1 << 32
+// These are bits of the stored number of failed cancels.
+const storesStrictDetails, storesAssumedBy = 1 << 32, 1 << 33
 
 func (d *details) code(c *codec, holder offset) {
 	c.Int(&d.own)
 	c.Int(&d.held)
 	c.Ref(&d.opened, holder)
 	history.Number(c, &d.reportedID)
-	stored := uint64(d.failedCancels) | storesStrictDetails*uint64(count(d.strictDetails != strictDetails{}))
+	stored := uint64(d.failedCancels) | storesStrictDetails*uint64(count(d.strictDetails != strictDetails{})) | storesAssumedBy*uint64(count(d.assumedBy != ""))
 	c.Uint(&stored)
 	d.failedCancels = uint32(stored)
 	if stored&storesStrictDetails != 0 {
@@ -51,6 +52,9 @@ func (d *details) code(c *codec, holder offset) {
 			d.stakes = &list
 		}
 		c.Int(&d.share)
+	}
+	if stored&storesAssumedBy != 0 {
+		c.Text(&d.assumedBy)
 	}
 }
 

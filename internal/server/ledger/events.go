@@ -205,6 +205,8 @@ func (t *hindsight) showMove(f *fact, e *v1.Event) {
 			why += fmt.Sprintf(", with a fee of %d", f.fee)
 		}
 		why += noteWords(f.note)
+	case f.cause == causeAssumed:
+		e.Payload, e.Actor, why = nil, c.details().assumedBy, string(f.payload)
 	case f.cause == causeListed:
 		e.Cause, e.Payload, why = v1.Cause_CAUSE_UNSPECIFIED, nil, string(f.payload)
 	case f.cause == causeRefusedCommit:
@@ -219,6 +221,9 @@ func (t *hindsight) showMove(f *fact, e *v1.Event) {
 		why = "reported a declined call"
 	}
 	e.Text = fmt.Sprintf("%s: %s is %v", why, c.tokenText(), c.state)
+	if c.assumed() {
+		e.Text += ", and assumed"
+	}
 	for _, shown := range flagWords {
 		if (c.flags | c.storedEnds()).has(shown.flag) {
 			e.Text += ", and " + shown.words

@@ -30,6 +30,10 @@ type move struct {
 
 	members []*move // It is a batch of these.
 
+	plain   bool     // Its provider has no check. A call in doubt is assumed, and an effect that is left out is kept.
+	after   *v1.Need // It must come after this.
+	outside bool     // It refunds a sale that was made outside the ledger.
+
 	card, budget, exclusive, asItsSale bool // The limits that it counts at.
 
 	names   *moveSlot     // Of the effect whose token it gives, in follows or in of.
@@ -91,9 +95,12 @@ func parseMove(line string) *move {
 		ifDiffers: v1.IfDiffers(v1.IfDiffers_value["IF_DIFFERS_"+strings.ToUpper(w[4])]),
 	}
 	m.amount, _ = strconv.ParseInt(w[3], 10, 64)
-	flags := map[string]*bool{"on-loss": &m.onLoss, "card": &m.card, "budget": &m.budget, "exclusive": &m.exclusive, "as-its-sale": &m.asItsSale, "looked-up": &m.looksUp}
+	flags := map[string]*bool{"on-loss": &m.onLoss, "card": &m.card, "budget": &m.budget, "exclusive": &m.exclusive, "as-its-sale": &m.asItsSale, "looked-up": &m.looksUp, "plain": &m.plain, "outside": &m.outside}
 	for _, option := range w[5:] {
-		if how, subject, names := strings.Cut(option, "="); names {
+		if earlier, isOrder := strings.CutPrefix(option, "after="); isOrder {
+			kind, key, _ := strings.Cut(earlier, "#")
+			m.after = &v1.Need{Intent: &v1.Intent{Kind: kind}, Key: key}
+		} else if how, subject, names := strings.Cut(option, "="); names {
 			m.names, m.how = &moveSlot{kind: kind, subject: subject}, map[string]v1.Succession{"replaces": v1.Succession_SUCCESSION_REPLACE, "swaps": v1.Succession_SUCCESSION_SWAP}[how]
 		} else {
 			*flags[option] = true
@@ -113,7 +120,7 @@ func parseMoves(lines ...string) (moves []*move) {
 // A new bug in the rules gets a line in one, or a failure, before it gets a fix.
 type menu []*move
 
-var menus = map[string]menu{"sales": saleMoves, "batches": batchMoves, "limits": limitMoves, "tokens": tokenMoves}
+var menus = map[string]menu{"sales": saleMoves, "batches": batchMoves, "limits": limitMoves, "tokens": tokenMoves, "plain": plainMoves}
 
 var saleMoves = parseMoves(
 	"room book ritz 300 replace",
@@ -218,6 +225,23 @@ var tokenMoves = parseMoves(
 	"payment cancel-named",
 )
 
+var plainMoves = parseMoves(
+	"room book ritz 300 replace",
+	"payment:card charge visa total replace",
+
+	"room book savoy 450 replace",
+	"room book no-suite 900 replace",
+	"room cancel",
+	"mail:ann unspecified hello 0 refuse plain",
+	"mail:ann unspecified welcome 0 refuse plain after=room",
+	"mail:bob unspecified no-invitation 0 refuse after=room",
+	"text unspecified sorry 0 refuse plain after=payment#back",
+	"parcel book stamp 5 refuse plain",
+	"payment:shop refund back 20 refuse outside",
+	"payment:shop refund no-back 30 refuse outside",
+	"payment:shop refund rest 490 refuse outside",
+)
+
 // pasts are what a finished step has done before: nothing, a room, or a paid room.
 func (calls menu) pasts() [][]*move { return [][]*move{nil, calls[:1], calls[:2]} }
 
@@ -240,14 +264,15 @@ func (calls menu) programs(length int) (all [][]*move) {
 type loopStyle struct {
 	stated   bool
 	reworded bool // A model words each mail anew, so the calls keep what stands.
+	plain    bool // Its provider keeps an effect that is left out.
 	byDate   bool // The items have one subject, and differ in their spans.
 }
 
-var loopStyles = []loopStyle{{}, {reworded: true}, {byDate: true}, {stated: true}, {stated: true, reworded: true}, {stated: true, byDate: true}}
+var loopStyles = []loopStyle{{}, {reworded: true}, {byDate: true}, {stated: true}, {stated: true, reworded: true}, {stated: true, byDate: true}, {plain: true}, {plain: true, byDate: true}}
 
 func (style loopStyle) item(n int, declined bool) *move {
 	name := when(declined, "no-") + "mail" + strconv.Itoa(n)
-	m := &move{name: name, kind: "mail", subject: "user" + strconv.Itoa(n), what: name, inLoop: style.stated, ifDiffers: v1.IfDiffers_IF_DIFFERS_REFUSE}
+	m := &move{name: name, kind: "mail", subject: "user" + strconv.Itoa(n), what: name, inLoop: style.stated, plain: style.plain, ifDiffers: v1.IfDiffers_IF_DIFFERS_REFUSE}
 	if style.reworded {
 		m.reworded, m.ifDiffers = true, v1.IfDiffers_IF_DIFFERS_KEEP
 	}

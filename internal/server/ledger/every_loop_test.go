@@ -60,7 +60,13 @@ func (s loopStory) judge(last *worker) outcome {
 		return n
 	}
 	lacks := slices.ContainsFunc(s.later, func(m *move) bool { return m.orElse == nil && times(m) == 0 })
+	isLeftOut := func(m *move) bool {
+		return times(m) > 0 && !slices.ContainsFunc(s.later, func(later *move) bool { return later.slot() == m.slot() })
+	}
+	sentAnother := slices.ContainsFunc(s.later, func(m *move) bool { return times(m) > 0 && !slices.Contains(s.first, m) })
 	switch o := judgeTruth(last); {
+	case last.finished() && slices.ContainsFunc(s.first, isLeftOut) && (!s.style.plain || sentAnother && !w.listed()):
+		return w.wrong("it finishes without an effect, which it may have sent again under another name")
 	case slices.ContainsFunc(slices.Concat(s.first, s.later), func(m *move) bool { return times(m) > 1 }):
 		return w.wrong("an item is made twice, or both choices stand")
 	case o.class != right && o.class != safe:
@@ -69,6 +75,8 @@ func (s loopStory) judge(last *worker) outcome {
 		return w.wrong("it finishes without an item")
 	case last.finished():
 		return o
+	case s.style.plain && !slices.ContainsFunc(s.first, func(m *move) bool { return m.orElse != nil }):
+		return w.wrong("a loop of plain effects does not finish")
 	case len(s.later) < len(s.first) && !lacks:
 		return outcome{right, "it is refused over an item that has left its list"}
 	case !w.listed():

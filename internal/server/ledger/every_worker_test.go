@@ -64,6 +64,8 @@ type worker struct {
 	lastGot      map[moveSlot]string // The same, but never forgotten.
 	added        map[moveSlot]bool   // It was told that the sale has had an addition.
 	lostAddition bool
+	unsent       *move     // The call that it died before sending,
+	unsentClaim  *v1.Claim // and its grant.
 }
 
 func (w *world) attempt(step string, program []*move, f failure) *worker {
@@ -131,6 +133,7 @@ func (a *worker) end() {
 		a.ask(&v1.ReleaseRequest{Attempt: a.ref})
 	default:
 		a.expire(a.ref)
+		a.countIfAssumed(a.ref.Step, a.unsent, a.unsentClaim)
 	}
 	if *everyReopen {
 		a.reopen()
@@ -183,7 +186,7 @@ func (a *worker) call(m *move) (told []answer) {
 		requests[i] = a.requestFor(item)
 	}
 	result := a.claim(m, requests)
-	if a.ended != "" {
+	if a.noteOutsideSale(m); a.ended != "" {
 		return nil
 	}
 	if result.GetError() != nil {
@@ -210,6 +213,7 @@ func (a *worker) call(m *move) (told []answer) {
 // send has the provider act on the items that are granted, and tells the ledger.
 func (a *worker) send(items []*move, answers []*v1.ClaimResponse) {
 	if a.failsHere(diesUnsent) {
+		a.unsent, a.unsentClaim = items[0], answers[0].Claim
 		return
 	}
 	var reports []any
@@ -266,6 +270,15 @@ func (a *worker) requestFor(m *move) *v1.ClaimRequest {
 	}
 	if m.purpose == v1.Purpose_PURPOSE_ADD || m.purpose == v1.Purpose_PURPOSE_REFUND {
 		r.Terms.Key = m.what
+	}
+	if m.plain {
+		r.Provider = plainProvider
+	}
+	if m.after != nil {
+		r.After = []*v1.Need{m.after.CloneVT()}
+	}
+	if m.outside {
+		r.OutsideSale = &v1.OutsideSale{Receipt: []byte("outside"), Amount: paidOutside}
 	}
 	if m.priced {
 		r.Needs = []*v1.Need{{Intent: &v1.Intent{Kind: "room"}}}

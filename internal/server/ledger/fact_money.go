@@ -17,7 +17,8 @@ import (
 //	stated   purpose: byte, releases rest: bool, net: bool, asked: int, currency: text, key: text, refunds from: ref
 //	details  own amount: int, held: int, opened: ref, reported id: uint, failed cancels: uint,
 //	         and from level 6 on, with storesStrictDetails in that: overdrawn: int, events: text,
-//	         returned: int, sent: int, stakes
+//	         returned: int, sent: int, stakes,
+//	         and from level 7 on, with storesAssumedBy in that: assumed by: text
 const statesMoney = 0x80
 
 func (f *fact) statesMoney() bool {

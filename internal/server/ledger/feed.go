@@ -14,7 +14,7 @@ func (x *call) tellFeed(c *claim, was *status, f *fact) {
 	if c.state == claimed {
 		return
 	}
-	same := c.state == was.state && c.amount == was.amount && c.listedLike(was) && !(c.flags ^ was.flags).has(flagPending|flagWrittenOff)
+	same := c.state == was.state && c.amount == was.amount && c.listedLike(was) && c.assumed() == was.assumed() && !(c.flags ^ was.flags).has(flagPending|flagWrittenOff)
 	if same && f.entry.saleTotals == (saleTotals{}) {
 		return
 	}
@@ -51,6 +51,9 @@ func (t presenter) appendMove(batch []byte, c *claim, f *fact, moved entry) []by
 		Kind: v1.FeedKind_FEED_KIND_CLAIM, Task: t.key.Name, Id: uint64(f.at), AtMs: t.bornMs + f.ms, KeyId: t.keyOf(f),
 		Token: c.tokenText(), Provider: c.provider, IntentKind: c.heldSlot().kind, State: v1.ClaimState(c.state),
 		Amount: c.amount, Currency: c.currency(), Budget: c.budget, Pending: c.flags.has(flagPending),
+	}
+	if c.assumed() {
+		e.AssumedBy = c.rare.assumedBy
 	}
 	if c.listed() {
 		var shown v1.Claim

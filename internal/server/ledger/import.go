@@ -175,7 +175,7 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes st
 	granted.terms.stated, granted.status = x.termsOfImport(r, base, claimedFor)
 	granted.terms.stated = withStakes(granted.terms.stated, stakes, claimedFor)
 	c, inherited := x.grantImport(r, s, &granted, r.Follows, needs)
-	if s.name == DefaultImportStep {
+	if s.name == DefaultImportStep && !x.bringsSale {
 		x.note(0, c.at, &wire.Note{Unowned: true})
 	}
 	var f fact

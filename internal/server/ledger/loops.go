@@ -12,12 +12,16 @@ import (
 // owedRivals returns the owed effects for which a claim may be another choice. In a loop, only those of its own subject are.
 func (t rulebook) owedRivals(r *v1.ClaimRequest, v *claimVerdict) []*claim {
 	owed := t.owedClaims(v.step, v.slot.kind, &v.dry)
-	if len(owed) == 0 || !r.InLoop {
+	if len(owed) == 0 {
+		return nil
+	}
+	owed = t.withoutLeftOut(v.step, owed)
+	if v.passesOwed = len(owed) == 0 || r.InLoop; len(owed) == 0 || !r.InLoop {
 		return owed
 	}
-	v.passesOwed = true
 	anySpan := slotOf(&v1.Intent{Kind: v.slot.kind, Subject: v.slot.subject})
 	rivals := slices.DeleteFunc(t.firstHolders(&anySpan, MaxNeeds), func(c *claim) bool { return !t.owes(v.step, c) || v.dry.accountsFor(c) })
+	rivals = t.withoutLeftOut(v.step, rivals)
 	return rivals[:min(len(rivals), MaxRefusalClaims)]
 }
 

@@ -31,7 +31,7 @@ const (
 	flagUncompared flags = 1 << 30 // See book_gaps.go.
 	flagTwin       flags = 1 << 31 // See composed_names.go.
 
-	mayBeUnmeant = flagUncompared | flagTwin
+	mayBeUnmeant = flagUncompared | flagTwin | flagLeftOut
 )
 
 // looseEnds returns the flags for which a claim in this status is listed.

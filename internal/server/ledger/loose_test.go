@@ -179,9 +179,10 @@ func TestLooseEndsAreTheSameOnEveryCopyAndAPersonCanClearThemAll(t *testing.T) {
 			}
 		}
 	}
-	needAnUpgrade := []v1.LooseEnd{v1.LooseEnd_LOOSE_END_UNCOMPARED, v1.LooseEnd_LOOSE_END_TWIN} // Each has a test of its own.
+	// These take an upgrade or a provider's setting, and each has a test of its own.
+	elsewhere := []v1.LooseEnd{v1.LooseEnd_LOOSE_END_UNCOMPARED, v1.LooseEnd_LOOSE_END_TWIN, v1.LooseEnd_LOOSE_END_LEFT_OUT}
 	for number, name := range v1.LooseEnd_name {
-		if end := v1.LooseEnd(number); end != 0 && seen[end] == 0 && !slices.Contains(needAnUpgrade, end) {
+		if end := v1.LooseEnd(number); end != 0 && seen[end] == 0 && !slices.Contains(elsewhere, end) {
 			t.Errorf("no run saw %s", name)
 		}
 	}

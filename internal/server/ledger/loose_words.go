@@ -22,6 +22,7 @@ var looseEndNames = []struct {
 	{flag: flagCancelRefused, name: v1.LooseEnd_LOOSE_END_CANCEL_REFUSED},
 	{flag: flagTwin, name: v1.LooseEnd_LOOSE_END_TWIN},
 	{flag: flagUncompared, name: v1.LooseEnd_LOOSE_END_UNCOMPARED},
+	{flag: flagLeftOut, name: v1.LooseEnd_LOOSE_END_LEFT_OUT},
 	{ends: endsOfBasis, name: v1.LooseEnd_LOOSE_END_UNFOUNDED},
 	{ends: endUnpaid, name: v1.LooseEnd_LOOSE_END_UNPAID},
 	{ends: endLost, name: v1.LooseEnd_LOOSE_END_LOST},
@@ -118,6 +119,9 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 	case v1.LooseEnd_LOOSE_END_UNCOMPARED:
 		return "A retry made or cancelled this effect, and the first attempt may have gone another way: not all of its refusals are on record.",
 			"See whether the step was meant to do that. " + settleUnmeant(stands)
+	case v1.LooseEnd_LOOSE_END_LEFT_OUT:
+		return "The step " + c.Step + " finished without asking for this effect again, and another of its attempts sent one of the same kind. That may be this one under another name.",
+			"See whether anybody got two, and put that right. Then settle this one as KEPT."
 	case v1.LooseEnd_LOOSE_END_TWIN:
 		return "Another task has this one's name in another Unicode form, so the job may have run twice. The task's history has that name.",
 			"Compare the effects of the two tasks, and undo any that was made twice. " + settleUnmeant(stands)

@@ -30,7 +30,7 @@ func (f *fact) mention() (claim offset, m Mention) {
 		return f.at, Mention{Subject: f.terms.subject, Key: f.terms.stated.key}
 	case f.kind == factGranted && f.terms.subject != "":
 		return f.at, Mention{Subject: f.terms.subject}
-	case f.kind == factMoved && len(f.payload) > 0 && f.cause != causeListed:
+	case f.kind == factMoved && len(f.payload) > 0 && f.cause != causeListed && f.cause != causeAssumed:
 		return f.claim, Mention{Receipt: f.payload}
 	}
 	return 0, Mention{}

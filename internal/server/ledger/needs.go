@@ -20,6 +20,7 @@ const dependentsPerCommand = 64
 type unmetNeed struct {
 	unknownToken string
 	intent       *v1.Intent // It matches no effect, or too many.
+	after        *v1.Need   // It is one of these, and no need.
 	tooMany      bool
 	inGroup      bool   // It matches another claim of the same group, which is not made yet.
 	inTheWay     *claim // It does not stand, or is not final.
@@ -83,11 +84,13 @@ func (t rulebook) findNeedsAfter(dry *dryRun, needs []*v1.Need, leaving *claim) 
 
 // meetsNeeds reports whether a claim's effect stands, and is final.
 func (c *claim) meetsNeeds() bool {
-	return c.state == committed && !c.flags.has(flagPending|flagDisputed|flagAmountUnknown)
+	return c.state == committed && !c.assumed() && !c.flags.has(flagPending|flagDisputed|flagAmountUnknown)
 }
 
 func (x *call) refuseUnmet(u *unmetNeed) *v1.Result {
 	switch c := u.inTheWay; {
+	case u.after != nil:
+		return x.refuseAsEarly(u)
 	case u.tooMany:
 		return x.errorf(connect.CodeInvalidArgument, "needs: with those that match the intent %q they name over %d effects; split the claim, and give each part a subject or a span to need",
 			u.intent.Kind, MaxNeeds)
@@ -103,6 +106,8 @@ func (x *call) refuseUnmet(u *unmetNeed) *v1.Result {
 		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs an effect that a person must look at: %v, and a part of it has ended", c)
 	case c.state == committed && c.flags.has(flagAmountUnknown):
 		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs an effect whose amount is unknown, until a person gives it: %v", c)
+	case c.state == committed && c.assumed():
+		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs an effect that is only assumed, until a person settles that as EXISTS: %v; for mere order, use after", c)
 	case c.state == duplicate:
 		return x.refuse(v1.Reason_REASON_UNMET, []*claim{c}, "it needs an effect that should not stand, until a person settles that as CANCELLED or KEPT: %v", c)
 	case c.state == committed:

@@ -35,7 +35,7 @@ func (t rulebook) claimsAtOdds(s *step, dry *dryRun) (owed []*claim) {
 // holdAtOdds makes the drift guard cover every kind, for those of some claims that the attempt owes.
 func (x *call) holdAtOdds(s *step, claims []*claim) {
 	for _, c := range claims[:min(len(claims), MaxRefusalClaims)] {
-		if x.owes(s, c) {
+		if x.owes(s, c) && !x.mayLeaveOut(s, c) {
 			x.link(s, linkAtOdds, c)
 		}
 	}
@@ -52,10 +52,10 @@ func (t rulebook) owedBookings(r *v1.ClaimRequest, v *claimVerdict) []*claim {
 	case len(r.Needs) > 0 || v.losesNeed:
 		owed = slices.DeleteFunc(slices.Clone(v.needs), func(c *claim) bool {
 			// Only a step that claims its kind owes an import, so a payment step may need one.
-			return !t.owes(s, c) || t.owesImport(s, c.at) || v.dry.accountsFor(c)
+			return !t.owes(s, c) || t.owesImport(s, c.at) || v.dry.accountsFor(c) || t.mayLeaveOut(s, c)
 		})
 	case paysForAll(r), t.lingersAsCharge(r):
-		owed = t.firstOwed(s, "", func(c *claim) bool { return t.isBooking(c) && !v.dry.accountsFor(c) })
+		owed = t.firstOwed(s, "", func(c *claim) bool { return t.isBooking(c) && !v.dry.accountsFor(c) && !t.mayLeaveOut(s, c) })
 	}
 	if len(owed) == 0 || t.knowsPrice(r, v) {
 		return nil
@@ -207,5 +207,6 @@ func (t rulebook) needBeingReplaced(r *v1.ClaimRequest, v *claimVerdict) *claim 
 
 // lingers reports whether a refusal may be only because a parallel call of the same attempt has yet to arrive.
 func (v *claimVerdict) lingers() bool {
-	return v.ruling == claimDrifts || v.ruling == claimOwesBooking || v.ruling == claimNeedReplaced || v.ruling == claimInGap || v.objection.isOverBook()
+	isEarly := v.ruling == claimUnmet && v.unmet.after != nil && v.unmet.inTheWay == nil
+	return isEarly || v.ruling == claimDrifts || v.ruling == claimOwesBooking || v.ruling == claimNeedReplaced || v.ruling == claimInGap || v.objection.isOverBook()
 }

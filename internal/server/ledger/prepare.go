@@ -169,6 +169,8 @@ func (c *checker) call(r *v1.ClaimRequest) {
 	}
 	c.decisions(r.GetDecisions())
 	c.needs("needs", r.GetNeeds())
+	c.needs("after", r.GetAfter())
+	c.outsideSale(r)
 	if _, ok := parseTraceID(r.GetTraceId()); !ok {
 		c.fail("trace_id", "must be 32 lower-case hex digits, or empty")
 	}
@@ -237,6 +239,15 @@ func (c *checker) setProvider(r *v1.SetProviderRequest) {
 		c.fail("late_call_bound_ms", "is 0, with which one miss would free a slot; leave it out for no bound")
 	}
 	c.accountRules(r)
+	if r.GetIfUnknown() != v1.IfUnknown_IF_UNKNOWN_UNSPECIFIED {
+		c.enum("if_unknown", int32(r.IfUnknown), v1.IfUnknown_name)
+	}
+	if r.GetIfLeftOut() != v1.IfLeftOut_IF_LEFT_OUT_UNSPECIFIED {
+		if c.enum("if_left_out", int32(r.IfLeftOut), v1.IfLeftOut_name); !r.NothingToUndo {
+			c.fail("if_left_out", "goes only with nothing_to_undo, since a retry must keep or cancel any other effect")
+		}
+	}
+	c.text("ordered_by", r.GetOrderedBy(), MaxNameBytes)
 	c.atMost("batch_size", r.GetBatchSize(), MaxBatchSize)
 	c.atMost("pending_check_ms", r.GetPendingCheckMs(), MaxChoreTimeoutMs)
 	c.atMost("chore_timeout_ms", r.GetChoreTimeoutMs(), MaxChoreTimeoutMs)

@@ -13,7 +13,9 @@ import (
 
 func (c *checker) needs(field string, needs []*v1.Need) {
 	each(c, field, needs, MaxNeeds, func(need *v1.Need) {
-		switch {
+		switch c.text(".key", need.GetKey(), MaxNameBytes); {
+		case need.GetKey() != "" && (field != "after" || need.Intent == nil):
+			c.fail(".key", "goes only in after, with an intent")
 		case need.GetIntent() == nil:
 			c.name(".token", need.GetToken())
 		case need.Token != "":

@@ -25,7 +25,7 @@ func (c *checker) turnCalls(calls []*v1.TurnCall, first func(*v1.TurnCall)) {
 		c.text(".cancel", call.GetCancel(), MaxNameBytes)
 		c.text(".keep", call.GetKeep(), MaxNameBytes)
 		if c.ok() && call.Claim != nil {
-			needs += len(call.Claim.Needs)
+			needs += len(call.Claim.Needs) + len(call.Claim.After)
 			c.call(call.Claim)
 			if !c.ok() {
 				c.problem = ".claim." + c.problem

@@ -71,7 +71,11 @@ func (s *script) looseLine(w words) string {
 	case "listed":
 		return s.describeListed()
 	case "nothing-to-undo":
-		s.env.NothingToUndo = func(_, provider string) bool { return provider == w[1] }
+		settings := &v1.SetProviderRequest{NothingToUndo: true, OrderedBy: "ops", Version: 1}
+		settings.IfUnknown, settings.IfLeftOut = v1.IfUnknown(count(w.has("assume-done"))), v1.IfLeftOut(count(w.has("keep-left-out")))
+		s.env.Settings = func(_, provider string) *v1.SetProviderRequest {
+			return map[string]*v1.SetProviderRequest{w[1]: settings}[provider]
+		}
 		return w[1] + " has nothing to undo"
 	case "deadline":
 		s.flush()

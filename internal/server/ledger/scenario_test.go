@@ -210,7 +210,7 @@ func (s *script) plainRequest(w words) any {
 		f := &v1.Finding{
 			Task: key.Name, Token: s.token(w[1]), Outcome: v1.Outcome(v1.Outcome_value["OUTCOME_"+w[2]]),
 			Receipt: receipt, Amount: w.amount(), Manual: w.has("manual"), Note: w.text("note"), StampedInFuture: w.has("future"),
-			Pending: w.has("pending"),
+			Pending: w.has("pending"), NoCheck: w.has("no-check"),
 		}
 		if old := w.text("corrects"); old != "" {
 			f.Corrects = []byte(old)
@@ -439,7 +439,7 @@ func (s *script) describeClaims(claims ...*v1.Claim) (text string) {
 			when(c.CommitSeq != 0, " #%d by %d", c.CommitSeq, c.CommitEpoch) +
 			when(c.WorkerLagMs != 0, " lag=%d", c.WorkerLagMs) + when(c.SearchOnly, " search-only") + when(c.Fence > 99, " fence=%d", c.Fence) +
 			when(c.Pending, " pending") + when(c.Unfounded, " unfounded") + when(c.Ended, " ended") + when(c.Disputed, " disputed") +
-			when(c.Grouped, " grouped") + s.describeFollows(c) + "]"
+			when(c.Assumed, " assumed") + when(c.NoCheck, " no-check") + when(c.Grouped, " grouped") + s.describeFollows(c) + "]"
 	}
 	return text
 }

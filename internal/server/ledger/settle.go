@@ -41,7 +41,12 @@ func (x *call) moveByFinding(c *claim, s *wire.Settlement) {
 	before := x.history.End()
 	unsure := s.Finding.CoversAmendments != nil && !*s.Finding.CoversAmendments
 	mayLeavePart := s.Finding.Manual && s.Finding.Outcome == v1.Outcome_OUTCOME_CANCELLED && c.state != compensated && unsure
-	if s.Finding.Outcome == v1.Outcome_OUTCOME_ENDED {
+	if s.Finding.Outcome == v1.Outcome_OUTCOME_EXISTS {
+		x.endAssumption(c)
+	}
+	if s.Finding.NoCheck && s.Finding.Outcome == v1.Outcome_OUTCOME_UNKNOWN && !s.Finding.Manual {
+		x.hearNoCheck(c)
+	} else if s.Finding.Outcome == v1.Outcome_OUTCOME_ENDED {
 		x.endAtProvider(c, func(c *claim, to state) fact { return x.findingFact(c, to, s.Finding) })
 	} else if s.Finding.Outcome == v1.Outcome_OUTCOME_UNKNOWN && s.Finding.Manual && s.Finding.FromStatement {
 		x.disputeLeaving(c)

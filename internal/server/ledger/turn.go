@@ -69,7 +69,7 @@ func (t rulebook) judgeTurn(s *step, r *v1.CheckTurnRequest) *turn {
 // goTogether reports whether two calls in a row may be sent at once: new bookings of one kind may.
 func goTogether(a, b *turnCall) bool {
 	isNew := func(c *turnCall) bool {
-		return c.request != nil && c.verdict.ruling == claimGranted && c.verdict.base == nil && len(c.Claim.Needs) == 0 && !c.verdict.plannedTwice && !followsUp(c.Claim)
+		return c.request != nil && c.verdict.ruling == claimGranted && c.verdict.base == nil && len(c.Claim.Needs)+len(c.Claim.After) == 0 && !c.verdict.plannedTwice && !followsUp(c.Claim)
 	}
 	return isNew(a) && isNew(b) && a.verdict.slot.kind == b.verdict.slot.kind
 }
@@ -91,7 +91,8 @@ func (u *turn) inOrder() (ordered []*turnCall) {
 	waitsFor := map[*turnCall][]*turnCall{}
 	for _, c := range rest {
 		for _, other := range rest {
-			if other != c && (slices.ContainsFunc(c.Claim.GetNeeds(), other.meets) || u.paysForOwed(c, other) || u.followsUpNew(c, other)) {
+			isNamed := slices.ContainsFunc(c.Claim.GetNeeds(), other.meets) || slices.ContainsFunc(c.Claim.GetAfter(), other.precedes)
+			if other != c && (isNamed || u.paysForOwed(c, other) || u.followsUpNew(c, other)) {
 				waitsFor[c] = append(waitsFor[c], other)
 			}
 		}
@@ -200,7 +201,7 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	lost := u.dropLostSales(r, &v.slot)
 	// An effect that rests on a need which the turn changes will be unfounded. A need that the turn books is left to judgeBookedNeeds.
 	v.losesNeed = slices.ContainsFunc(r.Needs, u.changes)
-	r.Needs = slices.DeleteFunc(r.Needs, u.books)
+	r.Needs, r.After = slices.DeleteFunc(r.Needs, u.books), slices.DeleteFunc(r.After, u.plans)
 	v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), amended: u.dry.amended, beside: u.dry.beside, kept: u.dry.kept}
 	v.dry.refusedOver = u.dry.refusedOver
 	if p := u.onlyFollowedUp(func(sale *claim) bool { return sale.overlaps(&v.slot) }); p != nil && !followsUp(r) && !amends(r) {

@@ -6,5 +6,9 @@ func (t *Task) MayBeUnsent(token string) bool {
 	t.enter()
 	defer t.leave()
 	c := t.findClaimByText(token)
-	return c != nil && c.state == inDoubt && c.needsToken && c.failure == noFailure && !c.flags.has(flagRead|flagConfirmed)
+	return c != nil && c.mayBeUnsent()
+}
+
+func (c *claim) mayBeUnsent() bool {
+	return c.state == inDoubt && c.needsToken && c.failure == noFailure && !c.flags.has(flagRead|flagConfirmed)
 }

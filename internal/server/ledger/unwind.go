@@ -128,7 +128,7 @@ func (t rulebook) waitsInRing(later, earlier *claim) bool {
 
 // needsNoUndoing reports whether an effect is of a provider that says so, as one of mails does.
 func (t rulebook) needsNoUndoing(c *claim) bool {
-	return t.env.NothingToUndo != nil && t.env.NothingToUndo(t.key.Namespace, c.provider)
+	return t.settingsOf(c.provider).GetNothingToUndo()
 }
 
 // listIfItMatters is for an effect that the close passes. One that cannot be undone is left to a person, unless it needs

@@ -49,8 +49,8 @@ func (p *Partition) needsToken(namespace, provider string) bool {
 	return p.Settings(chores.Provider{Namespace: namespace, Name: provider}).GetNeedsToken()
 }
 
-func (p *Partition) nothingToUndo(namespace, provider string) bool {
-	return p.Settings(chores.Provider{Namespace: namespace, Name: provider}).GetNothingToUndo()
+func (p *Partition) settingsOf(namespace, provider string) *v1.SetProviderRequest {
+	return p.Settings(chores.Provider{Namespace: namespace, Name: provider})
 }
 
 func (p *Partition) loadProviders() {

@@ -115,6 +115,9 @@ func (j *judge) claim(r *v1.ClaimRequest) {
 		return
 	}
 	j.at(agent, actionOf(r), r.GetProvider())
+	if r.GetOutsideSale() != nil { // With that right it could as well have claimed and committed the sale.
+		j.at(agent, claim, r.Provider)
+	}
 	if r.GetCancelOnLoss() {
 		j.at(agent, cancel, r.Provider)
 	}

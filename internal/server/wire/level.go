@@ -18,5 +18,13 @@ func (x *Command) Level() uint32 {
 	if x.Kind == nil || x.GetOp() != nil && x.GetOp().Request == nil || x.GetReview() != nil && x.GetReview().Kind == nil {
 		return UnknownLevel
 	}
+	if settings := x.GetOp().GetSetProvider(); settings.GetIfUnknown() != 0 || settings.GetIfLeftOut() != 0 {
+		return StatedLevel
+	}
+	for claim := range x.GetOp().Claims() {
+		if len(claim.After) > 0 || claim.OutsideSale != nil {
+			return StatedLevel
+		}
+	}
 	return release.FirstLevel
 }

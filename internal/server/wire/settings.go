@@ -19,6 +19,12 @@ func Weakenings(current, next *v1.SetProviderRequest) (words []string) {
 	if !current.KeysPerItem && next.KeysPerItem { // A check would repeat one item of a batch.
 		words = append(words, "set keys_per_item")
 	}
+	if current.IfUnknown < next.IfUnknown { // A call that was never made would count as made.
+		words = append(words, "set if_unknown")
+	}
+	if current.IfLeftOut < next.IfLeftOut { // A retry could send what it has sent under another name.
+		words = append(words, "set if_left_out")
+	}
 	if len(rulesDropped(current, next)) > 0 {
 		words = append(words, "drop an account rule")
 	}
@@ -36,6 +42,10 @@ func StricterOf(current, other *v1.SetProviderRequest) *v1.SetProviderRequest {
 	}
 	stricter.NeedsToken = current.NeedsToken || other.NeedsToken
 	stricter.KeysPerItem = current.KeysPerItem && other.KeysPerItem
+	stricter.IfUnknown, stricter.IfLeftOut = min(current.IfUnknown, other.IfUnknown), min(current.IfLeftOut, other.IfLeftOut)
+	if stricter.IfUnknown != current.IfUnknown {
+		stricter.OrderedBy = ""
+	}
 	stricter.AccountRules = append(stricter.AccountRules, rulesDropped(other, current)...)
 	return stricter
 }

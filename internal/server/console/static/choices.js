@@ -126,6 +126,7 @@ const looseEndSituations = {
   LOOSE_END_REFUND_UNCLEAR: [["in question"], []],
   LOOSE_END_UNCOMPARED: [["in question"], ["gone"]],
   LOOSE_END_TWIN: [["in question"], ["gone"]],
+  LOOSE_END_LEFT_OUT: [["in question"], ["gone"]],
   LOOSE_END_DISPUTED: [["in question"], []],
   LOOSE_END_CANCEL_REFUSED: [["unwanted"], []],
   LOOSE_END_AMOUNT_UNKNOWN: [["amount unknown"], []],

@@ -43,9 +43,10 @@ const states = {
 /** @param {{state: string}} claim */
 export const stateOf = (claim) => claim.state.replace("CLAIM_STATE_", "");
 
-/** What a claim may be beside its state. @type {["pending" | "unfounded" | "disputed" | "ended", Parameters<typeof badge>[0], string][]} */
+/** What a claim may be beside its state. @type {["pending" | "assumed" | "unfounded" | "disputed" | "ended", Parameters<typeof badge>[0], string][]} */
 const marks = [
   ["pending", "warn", "The provider's last word is still to come."],
+  ["assumed", "warn", "Nobody knows whether the call was made. It counts as made, by the order of"],
   ["unfounded", "bad", "The effects that it needs have changed."],
   ["disputed", "bad", "It was amended, and the provider says that a part of it has ended."],
   ["ended", "plain", "The provider says that it has failed, lapsed or been cancelled."],
@@ -58,7 +59,7 @@ function marksOf(claim) {
   return marks.filter(([mark]) => claim[mark]).map(([mark, tone, meaning]) => {
     if (call && mark === "pending") return [`${call} pending`, tone, meaning];
     if (call && mark === "ended" && claim.part?.failed) return [`${call} failed`, "bad", `The provider says that this ${call} has failed.`];
-    return [mark, tone, meaning];
+    return [mark, tone, mark === "assumed" ? `${meaning} ${claim.assumedBy}.` : meaning];
   });
 }
 

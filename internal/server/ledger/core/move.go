@@ -34,7 +34,7 @@ var moves = [Amended + 1][Amended + 1]Mover{
 	},
 	InDoubt: {
 		Committed:   Caller,
-		Found:       word,
+		Found:       word | Ledger, // The ledger assumes it, by its owner's order.
 		Void:        word | Import,
 		Compensated: word,
 	},

@@ -148,7 +148,7 @@ class Span(Message[_SpanFields]):
         from_: int
         to: int
 
-_ClaimFields: TypeAlias = Literal["token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "token_unread", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id", "summary", "needs_token", "loose_ends", "why", "remedy", "amount_unknown", "request_unknown", "written_off", "refunded", "version", "payloads_left_out", "lineage", "stopped_step", "part", "accounts", "exclusive"]
+_ClaimFields: TypeAlias = Literal["token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "token_unread", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id", "summary", "needs_token", "loose_ends", "why", "remedy", "amount_unknown", "request_unknown", "written_off", "payloads_left_out", "exclusive", "assumed", "no_check", "refunded", "version", "lineage", "stopped_step", "part", "accounts", "assumed_by"]
 
 class Claim(Message[_ClaimFields]):
     """
@@ -344,6 +344,28 @@ class Claim(Message[_ClaimFields]):
             ```proto
             bool written_off = 33;
             ```
+        payloads_left_out:
+            The answer had no room for its request, receipt and amended. A provisional adoption returns an effect whole.
+
+            ```proto
+            bool payloads_left_out = 36;
+            ```
+        exclusive:
+            ```proto
+            bool exclusive = 111;
+            ```
+        assumed:
+            Nobody knows whether its call was made. It counts as made, by its provider's if_unknown. It has no receipt, and meets no need.
+
+            ```proto
+            bool assumed = 120;
+            ```
+        no_check:
+            It is in doubt, and its provider's worker cannot ask, so it waits for a person. wait_ms does not wait for it.
+
+            ```proto
+            bool no_check = 122;
+            ```
         refunded:
             What amendments gave back, of it and of the effects that it replaces, while their needs stood.
 
@@ -356,12 +378,6 @@ class Claim(Message[_ClaimFields]):
 
             ```proto
             uint64 version = 35;
-            ```
-        payloads_left_out:
-            The answer had no room for its request, receipt and amended. A provisional adoption returns an effect whole.
-
-            ```proto
-            bool payloads_left_out = 36;
             ```
         lineage:
             The token of the first claim of the room or payment that this claim continues, across amendments,
@@ -388,13 +404,15 @@ class Claim(Message[_ClaimFields]):
             ```proto
             repeated string accounts = 110;
             ```
-        exclusive:
+        assumed_by:
+            With assumed: the name of the key that gave that order.
+
             ```proto
-            bool exclusive = 111;
+            string assumed_by = 121;
             ```
     """
 
-    __slots__ = ("token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "token_unread", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id", "summary", "needs_token", "loose_ends", "why", "remedy", "amount_unknown", "request_unknown", "written_off", "refunded", "version", "payloads_left_out", "lineage", "stopped_step", "part", "accounts", "exclusive")
+    __slots__ = ("token", "task", "step", "epoch", "intent", "fence", "state", "provider", "request", "receipt", "budget", "amount", "commit_seq", "commit_epoch", "claimed_at_ms", "worker_lag_ms", "search_only", "token_unread", "pending", "unfounded", "ended", "disputed", "grouped", "follows", "amended", "trace_id", "summary", "needs_token", "loose_ends", "why", "remedy", "amount_unknown", "request_unknown", "written_off", "payloads_left_out", "exclusive", "assumed", "no_check", "refunded", "version", "lineage", "stopped_step", "part", "accounts", "assumed_by")
 
     if TYPE_CHECKING:
 
@@ -435,14 +453,17 @@ class Claim(Message[_ClaimFields]):
             amount_unknown: bool = False,
             request_unknown: bool = False,
             written_off: bool = False,
+            payloads_left_out: bool = False,
+            exclusive: bool = False,
+            assumed: bool = False,
+            no_check: bool = False,
             refunded: int = 0,
             version: int = 0,
-            payloads_left_out: bool = False,
             lineage: str = "",
             stopped_step: str = "",
             part: Part | None = None,
             accounts: list[str] | None = None,
-            exclusive: bool = False,
+            assumed_by: str = "",
         ) -> None:
             pass
 
@@ -480,14 +501,17 @@ class Claim(Message[_ClaimFields]):
         amount_unknown: bool
         request_unknown: bool
         written_off: bool
+        payloads_left_out: bool
+        exclusive: bool
+        assumed: bool
+        no_check: bool
         refunded: int
         version: int
-        payloads_left_out: bool
         lineage: str
         stopped_step: str
         part: Part | None
         accounts: list[str]
-        exclusive: bool
+        assumed_by: str
 
 _FollowsFields: TypeAlias = Literal["token", "how", "seq"]
 
@@ -596,7 +620,7 @@ class Amended(Message[_AmendedFields]):
         receipt_left_out: bool
         part: Part | None
 
-_NeedFields: TypeAlias = Literal["token", "intent"]
+_NeedFields: TypeAlias = Literal["token", "intent", "key"]
 
 class Need(Message[_NeedFields]):
     """
@@ -615,9 +639,15 @@ class Need(Message[_NeedFields]):
             ```proto
             optional intentledger.v1.Intent intent = 2;
             ```
+        key:
+            Only in after, with an intent: the follow-up with this key, and not its sale.
+
+            ```proto
+            string key = 3;
+            ```
     """
 
-    __slots__ = ("token", "intent")
+    __slots__ = ("token", "intent", "key")
 
     if TYPE_CHECKING:
 
@@ -626,11 +656,13 @@ class Need(Message[_NeedFields]):
             *,
             token: str = "",
             intent: Intent | None = None,
+            key: str = "",
         ) -> None:
             pass
 
         token: str
         intent: Intent | None
+        key: str
 
 _BeginRequestFields: TypeAlias = Literal["task", "step", "attempt_id", "lease_ms", "takeover", "wait_ms", "rank", "reopen", "resumes", "input", "resumes_turn", "approval", "requires", "claim", "compare", "decisions", "backlog"]
 
@@ -1302,7 +1334,7 @@ class ReleaseResponse(Message[_ReleaseResponseFields]):
         ) -> None:
             pass
 
-_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals", "terms", "turn", "guard", "accounts", "exclusive", "in_loop", "rollback", "raises_seq", "by_model"]
+_ClaimRequestFields: TypeAlias = Literal["attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals", "terms", "turn", "guard", "accounts", "exclusive", "in_loop", "rollback", "raises_seq", "by_model", "after", "outside_sale"]
 
 class ClaimRequest(Message[_ClaimRequestFields]):
     """
@@ -1532,9 +1564,23 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             ```proto
             bool by_model = 123;
             ```
+        after:
+            Mere order: UNMET unless each is done and stands, which wait_ms waits for. Nothing is kept of it, so a later change of
+            those effects does not concern this one. From cluster level 7 on.
+
+            ```proto
+            repeated intentledger.v1.Need after = 124;
+            ```
+        outside_sale:
+            For a REFUND with a currency. If the intent's slot has never had a sale, this one is imported first, even by a dry run or a turn.
+            If the slot has another, the claim is CONFLICT. The key needs both the rights claim and amend. From cluster level 7 on.
+
+            ```proto
+            optional intentledger.v1.OutsideSale outside_sale = 125;
+            ```
     """
 
-    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals", "terms", "turn", "guard", "accounts", "exclusive", "in_loop", "rollback", "raises_seq", "by_model")
+    __slots__ = ("attempt", "claim_id", "intent", "provider", "request", "budget", "amount", "decisions", "wait_ms", "worker_time_ms", "strict", "dry", "needs", "cancel_on_loss", "follows", "trace_id", "if_differs", "seq", "seen", "priced_on", "amount_is_zero", "stands_alone", "spelling", "start_unread", "tool", "tool_variant", "other_variants", "decimals", "terms", "turn", "guard", "accounts", "exclusive", "in_loop", "rollback", "raises_seq", "by_model", "after", "outside_sale")
 
     if TYPE_CHECKING:
 
@@ -1578,6 +1624,8 @@ class ClaimRequest(Message[_ClaimRequestFields]):
             rollback: bool = False,
             raises_seq: bool = False,
             by_model: bool = False,
+            after: list[Need] | None = None,
+            outside_sale: OutsideSale | None = None,
         ) -> None:
             pass
 
@@ -1618,6 +1666,56 @@ class ClaimRequest(Message[_ClaimRequestFields]):
         rollback: bool
         raises_seq: bool
         by_model: bool
+        after: list[Need]
+        outside_sale: OutsideSale | None
+
+_OutsideSaleFields: TypeAlias = Literal["amount", "receipt", "made_at_ms"]
+
+class OutsideSale(Message[_OutsideSaleFields]):
+    """
+    A charge that was made outside the ledger, at the provider and in the currency of its refund.
+
+    ```proto
+    message intentledger.v1.OutsideSale
+    ```
+
+    Attributes:
+        amount:
+            What was paid, less any refunds so far. Give the same in each refund of the sale.
+
+            ```proto
+            int64 amount = 1;
+            ```
+        receipt:
+            The provider's id of it, or a JSON object with that as "id".
+
+            ```proto
+            bytes receipt = 2;
+            ```
+        made_at_ms:
+            As in an import.
+
+            ```proto
+            int64 made_at_ms = 3;
+            ```
+    """
+
+    __slots__ = ("amount", "receipt", "made_at_ms")
+
+    if TYPE_CHECKING:
+
+        def __init__(
+            self,
+            *,
+            amount: int = 0,
+            receipt: bytes = b"",
+            made_at_ms: int = 0,
+        ) -> None:
+            pass
+
+        amount: int
+        receipt: bytes
+        made_at_ms: int
 
 _PricedFields: TypeAlias = Literal["token", "amount"]
 
@@ -3811,7 +3909,7 @@ class StandingEffect(Message[_StandingEffectFields]):
         claim: Claim | None
         needs: list[str]
 
-_SetProviderRequestFields: TypeAlias = Literal["name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off", "needs_token", "version", "keys_per_item", "pending_check_ms", "if_version", "nothing_to_undo", "account_rules"]
+_SetProviderRequestFields: TypeAlias = Literal["name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off", "needs_token", "version", "keys_per_item", "pending_check_ms", "if_version", "nothing_to_undo", "account_rules", "if_unknown", "ordered_by", "if_left_out"]
 
 class SetProviderRequest(Message[_SetProviderRequestFields]):
     """
@@ -3879,7 +3977,7 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
             ```
         version:
             Of the settings being replaced. Without the current one, a request that shortens or first sets the bound,
-            clears needs_token or sets keys_per_item is CONFLICT, and only its stricter settings are applied. That
+            clears needs_token, or sets keys_per_item, if_unknown or if_left_out is CONFLICT, and only its stricter settings are applied. That
             refusal and ListProviders show it.
 
             ```proto
@@ -3917,9 +4015,25 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
             ```proto
             repeated intentledger.v1.AccountRule account_rules = 110;
             ```
+        if_unknown:
+            These are from cluster level 7 on.
+
+            ```proto
+            intentledger.v1.IfUnknown if_unknown = 120;
+            ```
+        ordered_by:
+            Set by the cluster: the name of the key that set ASSUME_DONE.
+
+            ```proto
+            string ordered_by = 121;
+            ```
+        if_left_out:
+            ```proto
+            intentledger.v1.IfLeftOut if_left_out = 122;
+            ```
     """
 
-    __slots__ = ("name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off", "needs_token", "version", "keys_per_item", "pending_check_ms", "if_version", "nothing_to_undo", "account_rules")
+    __slots__ = ("name", "max_checks", "batch_size", "late_call_bound_ms", "chore_timeout_ms", "max_checks_per_s", "capacity", "storm_control_off", "needs_token", "version", "keys_per_item", "pending_check_ms", "if_version", "nothing_to_undo", "account_rules", "if_unknown", "ordered_by", "if_left_out")
 
     if TYPE_CHECKING:
 
@@ -3941,6 +4055,9 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
             if_version: int | None = None,
             nothing_to_undo: bool = False,
             account_rules: list[AccountRule] | None = None,
+            if_unknown: IfUnknown | None = None,
+            ordered_by: str = "",
+            if_left_out: IfLeftOut | None = None,
         ) -> None:
             pass
 
@@ -3959,6 +4076,9 @@ class SetProviderRequest(Message[_SetProviderRequestFields]):
         if_version: int
         nothing_to_undo: bool
         account_rules: list[AccountRule]
+        if_unknown: IfUnknown
+        ordered_by: str
+        if_left_out: IfLeftOut
 
 _SetProviderResponseFields: TypeAlias = Literal["version"]
 
@@ -4713,6 +4833,12 @@ class LooseEnd(Enum):
             ```proto
             LOOSE_END_TWIN = 61
             ```
+        LEFT_OUT:
+            A retry has left it out, and the step has sent another of its kind. See if_left_out.
+
+            ```proto
+            LOOSE_END_LEFT_OUT = 62
+            ```
     """
 
     UNSPECIFIED = 0
@@ -4730,6 +4856,7 @@ class LooseEnd(Enum):
     REFUND_UNCLEAR = 41
     UNCOMPARED = 60
     TWIN = 61
+    LEFT_OUT = 62
 
 class Succession(Enum):
     """
@@ -5084,6 +5211,58 @@ class Overdue(Enum):
     LIST = 1
     CANCEL = 2
 
+class IfUnknown(Enum):
+    """
+    What becomes of a call in doubt, at a provider that has no check.
+
+    ```proto
+    enum intentledger.v1.IfUnknown
+    ```
+
+    Attributes:
+        UNSPECIFIED:
+            It waits for a person.
+
+            ```proto
+            IF_UNKNOWN_UNSPECIFIED = 0
+            ```
+        ASSUME_DONE:
+            It is assumed and COMMITTED at once, unless it has an amount, a purpose, a budget or an account, or follows an effect.
+
+            ```proto
+            IF_UNKNOWN_ASSUME_DONE = 1
+            ```
+    """
+
+    UNSPECIFIED = 0
+    ASSUME_DONE = 1
+
+class IfLeftOut(Enum):
+    """
+    What becomes of an earlier attempt's effect that a retry does not ask for.
+
+    ```proto
+    enum intentledger.v1.IfLeftOut
+    ```
+
+    Attributes:
+        UNSPECIFIED:
+            It is owed: see the drift guard.
+
+            ```proto
+            IF_LEFT_OUT_UNSPECIFIED = 0
+            ```
+        KEEP:
+            It is not owed, unless it is pending, or is one that could not be assumed. It needs nothing_to_undo. See LOOSE_END_LEFT_OUT.
+
+            ```proto
+            IF_LEFT_OUT_KEEP = 1
+            ```
+    """
+
+    UNSPECIFIED = 0
+    KEEP = 1
+
 class ChoreKind(Enum):
     """
     ```proto
@@ -5290,7 +5469,7 @@ class Reason(Enum):
 
 
 _DESC = file_desc(
-    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1\x1a\x1eintentledger/v1/accounts.proto\x1a\x1bintentledger/v1/money.proto"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\xd3\n\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs\x12"\n\rworker_lag_ms\x18\x10 \x01(\x04R\x0bworkerLagMs\x12\x1f\n\x0bsearch_only\x18\x11 \x01(\x08R\nsearchOnly\x12!\n\x0ctoken_unread\x18U \x01(\x08R\x0btokenUnread\x12\x18\n\x07pending\x18\x12 \x01(\x08R\x07pending\x12\x1c\n\tunfounded\x18\x13 \x01(\x08R\tunfounded\x12\x14\n\x05ended\x18\x14 \x01(\x08R\x05ended\x12\x1a\n\x08disputed\x18\x15 \x01(\x08R\x08disputed\x12\x18\n\x07grouped\x18\x16 \x01(\x08R\x07grouped\x122\n\x07follows\x18\x17 \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x122\n\x07amended\x18\x18 \x03(\x0b2\x18.intentledger.v1.AmendedR\x07amended\x12\x19\n\x08trace_id\x18\x19 \x01(\tR\x07traceId\x12\x18\n\x07summary\x18\x1a \x01(\tR\x07summary\x12$\n\x0bneeds_token\x18\x1b \x01(\x08H\x00R\nneedsToken\x88\x01\x01\x128\n\nloose_ends\x18\x1c \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x10\n\x03why\x18\x1d \x01(\tR\x03why\x12\x16\n\x06remedy\x18\x1e \x01(\tR\x06remedy\x12%\n\x0eamount_unknown\x18\x1f \x01(\x08R\ramountUnknown\x12\'\n\x0frequest_unknown\x18  \x01(\x08R\x0erequestUnknown\x12\x1f\n\x0bwritten_off\x18! \x01(\x08R\nwrittenOff\x12\x1a\n\x08refunded\x18" \x01(\x03R\x08refunded\x12\x18\n\x07version\x18# \x01(\x04R\x07version\x12*\n\x11payloads_left_out\x18$ \x01(\x08R\x0fpayloadsLeftOut\x12\x18\n\x07lineage\x182 \x01(\tR\x07lineage\x12!\n\x0cstopped_step\x183 \x01(\tR\x0bstoppedStep\x12)\n\x04part\x18( \x01(\x0b2\x15.intentledger.v1.PartR\x04part\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x1c\n\texclusive\x18o \x01(\x08R\texclusiveB\x0e\n\x0c_needs_token"`\n\x07Follows\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12-\n\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n\x03seq\x18\x03 \x01(\x04R\x03seq"\xc0\x01\n\x07Amended\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x02 \x01(\x0cR\x07receipt\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07request\x18\x04 \x01(\x0cR\x07request\x12(\n\x10receipt_left_out\x18\x05 \x01(\x08R\x0ereceiptLeftOut\x12)\n\x04part\x18( \x01(\x0b2\x15.intentledger.v1.PartR\x04part"M\n\x04Need\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent"\xb6\x04\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank\x12\x16\n\x06reopen\x18\x08 \x01(\x04R\x06reopen\x12\x18\n\x07resumes\x18\t \x01(\tR\x07resumes\x12\x14\n\x05input\x18< \x01(\x0cR\x05input\x12!\n\x0cresumes_turn\x18F \x01(\tR\x0bresumesTurn\x12\x1a\n\x08approval\x18G \x01(\tR\x08approval\x123\n\x08requires\x182 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x123\n\x05claim\x18d \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x05claim\x127\n\x07compare\x18f \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x07compare\x127\n\tdecisions\x18e \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x18\n\x07backlog\x18x \x01(\x08R\x07backlog"\xdf\x03\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited\x12\x12\n\x04view\x18\x06 \x01(\tR\x04view\x124\n\tcancelled\x18\x07 \x03(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08briefing\x18\x08 \x01(\tR\x08briefing\x12\x18\n\x07briefed\x18\t \x03(\tR\x07briefed\x123\n\x06paused\x18F \x03(\x0b2\x1b.intentledger.v1.PausedTurnR\x06paused\x124\n\x05claim\x18d \x01(\x0b2\x1e.intentledger.v1.ClaimResponseR\x05claim\x12\x14\n\x05level\x18e \x01(\rR\x05level"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"\xdd\x02\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result\x12\x12\n\x04seen\x18\x03 \x01(\tR\x04seen\x123\n\x08requires\x18\x04 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x122\n\x05calls\x18\x05 \x03(\x0b2\x1c.intentledger.v1.CallOutcomeR\x05calls\x12\'\n\x0fleave_unfounded\x18\x06 \x01(\x08R\x0eleaveUnfounded\x12!\n\x0callow_undone\x18F \x01(\x08R\x0ballowUndone\x127\n\tdecisions\x18d \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions"\xe6\x01\n\x0bCallOutcome\x12*\n\x03end\x18\x01 \x01(\x0e2\x18.intentledger.v1.CallEndR\x03end\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05token\x18\x03 \x01(\tR\x05token\x12\x1c\n\nin_the_way\x18\x04 \x03(\tR\x08inTheWay\x12,\n\x05terms\x18F \x01(\x0b2\x16.intentledger.v1.TermsR\x05terms\x12\x18\n\x07granted\x18G \x01(\x08R\x07granted"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\xbb\n\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs\x12$\n\x0eworker_time_ms\x18\n \x01(\x03R\x0cworkerTimeMs\x12\x16\n\x06strict\x18\x0b \x01(\x08R\x06strict\x12)\n\x03dry\x18\x0c \x01(\x0b2\x17.intentledger.v1.DryRunR\x03dry\x12+\n\x05needs\x18\r \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0e \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\x0f \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x12\x19\n\x08trace_id\x18\x10 \x01(\tR\x07traceId\x129\n\nif_differs\x18\x11 \x01(\x0e2\x1a.intentledger.v1.IfDiffersR\tifDiffers\x12\x10\n\x03seq\x18\x12 \x01(\x04R\x03seq\x12\x12\n\x04seen\x18\x13 \x01(\tR\x04seen\x124\n\tpriced_on\x18\x14 \x03(\x0b2\x17.intentledger.v1.PricedR\x08pricedOn\x12$\n\x0eamount_is_zero\x18\x15 \x01(\x08R\x0camountIsZero\x12!\n\x0cstands_alone\x18\x16 \x01(\x08R\x0bstandsAlone\x12\x1a\n\x08spelling\x18\x17 \x01(\x07R\x08spelling\x12?\n\x0cstart_unread\x18\x18 \x01(\x0e2\x1c.intentledger.v1.StartUnreadR\x0bstartUnread\x12\x12\n\x04tool\x18\x19 \x01(\tR\x04tool\x12!\n\x0ctool_variant\x18\x1a \x01(\rR\x0btoolVariant\x12%\n\x0eother_variants\x18\x1b \x03(\rR\rotherVariants\x12\x1a\n\x08decimals\x18\x1c \x01(\x0cR\x08decimals\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05terms\x12,\n\x04turn\x18F \x01(\x0b2\x18.intentledger.v1.TurnRefR\x04turn\x12,\n\x05guard\x18G \x01(\x0e2\x16.intentledger.v1.GuardR\x05guard\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x1c\n\texclusive\x18o \x01(\x08R\texclusive\x12\x17\n\x07in_loop\x18x \x01(\x08R\x06inLoop\x12\x1a\n\x08rollback\x18y \x01(\x08R\x08rollback\x12\x1d\n\nraises_seq\x18z \x01(\x08R\traisesSeq\x12\x19\n\x08by_model\x18{ \x01(\x08R\x07byModel"6\n\x06Priced\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n\x06amount\x18\x02 \x01(\x03R\x06amount"\xa4\x01\n\x10CheckTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12/\n\x05calls\x18\x02 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n\x07wait_ms\x18\x03 \x01(\rR\x06waitMs\x12\x12\n\x04seen\x18\x04 \x01(\tR\x04seen"\x88\x03\n\x08TurnCall\x123\n\x05claim\x18\x01 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x05claim\x12\x16\n\x06cancel\x18\x02 \x01(\tR\x06cancel\x12\x12\n\x04keep\x18\x03 \x01(\tR\x04keep\x12\x1a\n\x08unpriced\x18\x04 \x01(\x08R\x08unpriced\x12\x0e\n\x02id\x18F \x01(\tR\x02id\x12.\n\x03end\x18G \x01(\x0e2\x1c.intentledger.v1.TurnCallEndR\x03end\x12\x1d\n\nopen_ended\x18H \x01(\x08R\topenEnded\x12\x16\n\x06queued\x18I \x01(\x08R\x06queued\x12\x16\n\x06edited\x18J \x01(\x08R\x06edited\x12\x18\n\x07wording\x18K \x01(\tR\x07wording\x12\x14\n\x05shown\x18L \x03(\x03R\x05shown\x12,\n\x0funedited_amount\x18M \x01(\x03H\x00R\x0euneditedAmount\x88\x01\x01B\x12\n\x10_unedited_amount"1\n\x07TurnRef\x12\x12\n\x04turn\x18\x01 \x01(\tR\x04turn\x12\x12\n\x04call\x18\x02 \x01(\tR\x04call"\x90\x02\n\x0fOpenTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x1d\n\nrequest_id\x18\x02 \x01(\tR\trequestId\x12/\n\x05calls\x18\x03 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12\x12\n\x04seen\x18\x05 \x01(\tR\x04seen\x12\x1a\n\x08approval\x18\x06 \x01(\tR\x08approval\x120\n\x06within\x18\x07 \x01(\x0b2\x18.intentledger.v1.TurnRefR\x06within"x\n\x10OpenTurnResponse\x12\x12\n\x04turn\x18\x01 \x01(\tR\x04turn\x12\x16\n\x06passes\x18\x02 \x01(\x08R\x06passes\x128\n\x08verdicts\x18\x03 \x03(\x0b2\x1c.intentledger.v1.TurnVerdictR\x08verdicts"\xa6\x01\n\x12EndTurnCallRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12,\n\x04call\x18\x02 \x01(\x0b2\x18.intentledger.v1.TurnRefR\x04call\x12.\n\x03end\x18\x03 \x01(\x0e2\x1c.intentledger.v1.TurnCallEndR\x03end"\x15\n\x13EndTurnCallResponse"\xb1\x01\n\x10PauseTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x10\n\x03key\x18\x02 \x01(\tR\x03key\x12/\n\x05calls\x18\x03 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x12\n\x04seen\x18\x04 \x01(\tR\x04seen\x12\x12\n\x04memo\x18\x05 \x01(\x0cR\x04memo"\'\n\x11PauseTurnResponse\x12\x12\n\x04turn\x18\x01 \x01(\tR\x04turn"B\n\nPausedTurn\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n\x04memo\x18\x03 \x01(\x0cR\x04memo"y\n\x11CheckTurnResponse\x12\x16\n\x06passes\x18\x01 \x01(\x08R\x06passes\x128\n\x08verdicts\x18\x02 \x03(\x0b2\x1c.intentledger.v1.TurnVerdictR\x08verdicts\x12\x12\n\x04view\x18\x03 \x01(\tR\x04view"\xbb\x01\n\x0bTurnVerdict\x12\x12\n\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n\x07message\x18\x02 \x01(\tR\x07message\x122\n\x07refusal\x18\x03 \x01(\x0b2\x18.intentledger.v1.RefusalR\x07refusal\x126\n\x06answer\x18\x04 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06answer\x12\x12\n\x04wave\x18\x05 \x01(\rR\x04wave"\x88\x01\n\x0fClaimAllRequest\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12%\n\x0ereads_declined\x18\x03 \x01(\x08R\rreadsDeclined"J\n\x10ClaimAllResponse\x126\n\x06claims\x18\x01 \x03(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06claims"|\n\x06DryRun\x12\x1c\n\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n\x06beside\x18\x02 \x03(\x0b2\x1d.intentledger.v1.PlannedClaimR\x06beside\x12\x1d\n\nneeds_only\x18\x03 \x01(\x08R\tneedsOnly"o\n\x0cPlannedClaim\x12/\n\x06intent\x18\x01 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"\xb1\x03\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs\x12,\n\x05needs\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\x05needs\x12\x1f\n\x0bneeds_token\x18\x04 \x01(\x08R\nneedsToken\x125\n\namended_to\x18\x06 \x01(\x0b2\x16.intentledger.v1.ClaimR\tamendedTo\x124\n\tcancelled\x18\x07 \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x1a\n\x08refunded\x18\t \x01(\x03R\x08refunded\x12\x16\n\x06unread\x18\n \x01(\x08R\x06unread\x12\x1a\n\x08searched\x18\x0b \x01(\x08R\x08searched\x12\x1a\n\x08declined\x18\x0c \x01(\x08R\x08declined"\xbf\x01\n\x0bMarkRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n\x04read\x18\x03 \x01(\x08R\x04read\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x10\n\x03seq\x18\x05 \x01(\x04R\x03seq\x12\x18\n\x07started\x18\x06 \x01(\x08R\x07startedB\t\n\x07_amount"\x0e\n\x0cMarkResponse"\xae\x02\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06result\x12\x18\n\x07pending\x18\x07 \x01(\x08R\x07pending\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x123\n\x08requires\x18\t \x03(\x0b2\x17.intentledger.v1.IntentR\x08requiresB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"\x96\x01\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined\x12!\n\x0ctoken_unread\x18U \x01(\x08R\x0btokenUnread"T\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n\x06advice\x18\x02 \x01(\tR\x06advice"\x96\x03\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n\x06rebase\x18\x07 \x01(\x0b2\x17.intentledger.v1.RebaseR\x06rebase\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x12!\n\x0cstands_alone\x18\t \x01(\x08R\x0bstandsAlone\x12,\n\x04turn\x18F \x01(\x0b2\x18.intentledger.v1.TurnRefR\x04turn\x12\x1a\n\x08rollback\x18x \x01(\x08R\x08rollback"5\n\x06Rebase\x12+\n\x05needs\x18\x01 \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xdc\x01\n\rReportRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x121\n\x07outcome\x18\x02 \x01(\x0e2\x17.intentledger.v1.ReportR\x07outcome\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x12\n\x04task\x18\x05 \x01(\tR\x04task\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05termsB\t\n\x07_amount">\n\x0eReportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\x80\x01\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent\x12\x1a\n\x08currency\x18( \x01(\tR\x08currency"\xdf\x03\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12O\n\ncurrencies\x18( \x03(\x0b2/.intentledger.v1.SetTaskRequest.CurrenciesEntryR\ncurrencies\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x12\x18\n\x07backlog\x18x \x01(\x08R\x07backlog\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n\x0fCurrenciesEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\tR\x05value:\x028\x01"\xa9\x01\n\x08Deadline\x123\n\x08requires\x18\x01 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1b\n\twithin_ms\x18\x03 \x01(\x04R\x08withinMs\x126\n\totherwise\x18\x04 \x01(\x0e2\x18.intentledger.v1.OverdueR\totherwise"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x85\x02\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x121\n\x07overdue\x183 \x03(\x0b2\x17.intentledger.v1.IntentR\x07overdue"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"\x87\x01\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12*\n\x0eclaimed_amount\x18\x03 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n\x0f_claimed_amount"\xba\x01\n\x12GetStandingRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x129\n\x0boverlapping\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x0boverlapping\x128\n\x07preview\x18\xd2\x01 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x07preview"\xf1\x03\n\x13GetStandingResponse\x129\n\x07effects\x18\x01 \x03(\x0b2\x1f.intentledger.v1.StandingEffectR\x07effects\x12H\n\x06totals\x18\x02 \x03(\x0b20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n\x08next_seq\x18\x03 \x01(\x04R\x07nextSeq\x12\x18\n\x07version\x18\x04 \x01(\x04R\x07version\x12 \n\x0buncommitted\x18\x05 \x01(\x04R\x0buncommitted\x12@\n\x10totals_by_budget\x18\x06 \x03(\x0b2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x12F\n\x12uncommitted_totals\x18\xcd\x01 \x03(\x0b2\x16.intentledger.v1.TotalR\x11uncommittedTotals\x129\n\x07preview\x18\xd2\x01 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseR\x07preview\x1a9\n\x0bTotalsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"\xb1\x01\n\x05Total\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07unknown\x18\x04 \x01(\rR\x07unknown\x12\x1a\n\x08currency\x18( \x01(\tR\x08currency\x12\x12\n\x04held\x18) \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18* \x01(\x03R\x08refunded"T\n\x0eStandingEffect\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n\x05needs\x18\x02 \x03(\tR\x05needs"\xf1\x04\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOff\x12\x1f\n\x0bneeds_token\x18\t \x01(\x08R\nneedsToken\x12\x18\n\x07version\x18\n \x01(\x04R\x07version\x12"\n\rkeys_per_item\x18\x0b \x01(\x08R\x0bkeysPerItem\x12(\n\x10pending_check_ms\x18\x0c \x01(\rR\x0ependingCheckMs\x12"\n\nif_version\x18\r \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12&\n\x0fnothing_to_undo\x182 \x01(\x08R\rnothingToUndo\x12A\n\raccount_rules\x18n \x03(\x0b2\x1c.intentledger.v1.AccountRuleR\x0caccountRulesB\x15\n\x13_late_call_bound_msB\r\n\x0b_if_version"/\n\x13SetProviderResponse\x12\x18\n\x07version\x18\x01 \x01(\x04R\x07version"\xe3\x01\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working\x12#\n\rcannot_cancel\x18\x04 \x01(\x08R\x0ccannotCancel\x12*\n\x11heeds_search_only\x18\x05 \x01(\x08R\x0fheedsSearchOnly\x12\x16\n\x06worker\x18\x06 \x01(\tR\x06worker\x12\x16\n\x06passes\x18\x07 \x01(\x08R\x06passes"\\\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores\x12\x16\n\x06passed\x18\x02 \x01(\x08R\x06passed"\x8c\x01\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n\x06age_ms\x18\x04 \x01(\x04R\x05ageMs"\xc9\x04\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04note\x12*\n\x11stamped_in_future\x18\t \x01(\x08R\x0fstampedInFuture\x12\x1f\n\x08corrects\x18\n \x01(\x0cH\x01R\x08corrects\x88\x01\x01\x12\x18\n\x07pending\x18\x0b \x01(\x08R\x07pending\x12!\n\x0creceipt_only\x18\x0c \x01(\x08R\x0breceiptOnly\x120\n\x11covers_amendments\x18\r \x01(\x08H\x02R\x10coversAmendments\x88\x01\x01\x12\x18\n\x07version\x18\x0e \x01(\x04R\x07version\x12\x1c\n\nmade_at_ms\x18\x0f \x01(\x03R\x08madeAtMs\x12%\n\x0efrom_statement\x18\x10 \x01(\x08R\rfromStatement\x12\x19\n\x08no_check\x18\x1e \x01(\x08R\x07noCheckB\t\n\x07_amountB\x0b\n\t_correctsB\x14\n\x12_covers_amendments"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\xd4\x05\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs\x12\x16\n\x06result\x18\x04 \x01(\x0cR\x06result\x12\x16\n\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n\x08standing\x18\x06 \x03(\x0b2\x16.intentledger.v1.ClaimR\x08standing\x12\x18\n\x07version\x18\x07 \x01(\x04R\x07version\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x19\n\x08may_pass\x18\t \x01(\x08R\x07mayPass\x12\x12\n\x04view\x18\n \x01(\tR\x04view\x12\x1d\n\nchanged_by\x18\x0b \x03(\tR\tchangedBy\x121\n\x07missing\x18\x0c \x03(\x0b2\x17.intentledger.v1.IntentR\x07missing\x124\n\tcancelled\x18\r \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08finished\x18\x0e \x01(\x08R\x08finished\x12\x1a\n\x08declined\x18\x0f \x01(\x08R\x08declined\x12\x14\n\x05ahead\x18F \x03(\tR\x05ahead\x122\n\x07account\x18n \x01(\x0b2\x18.intentledger.v1.AccountR\x07account\x123\n\x06holder\x18o \x01(\x0b2\x1b.intentledger.v1.SlotHolderR\x06holder\x12>\n\x0cholder_state\x18p \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x0bholderState*\xa8\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n\x13CLAIM_STATE_AMENDED\x10\n*\x8e\x03\n\x08LooseEnd\x12\x19\n\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n\x0eLOOSE_END_LOST\x10\x02\x12\x17\n\x13LOOSE_END_UNFOUNDED\x10\x03\x12\x1c\n\x18LOOSE_END_CANCEL_REFUSED\x10\x04\x12\x14\n\x10LOOSE_END_UNPAID\x10\x05\x12\x1c\n\x18LOOSE_END_AMOUNT_UNKNOWN\x10\x06\x12\x1d\n\x19LOOSE_END_CANCEL_UNPROVEN\x10\x07\x12\x1a\n\x16LOOSE_END_CONTRADICTED\x10\x08\x12\x16\n\x12LOOSE_END_DISPUTED\x10\t\x12\x15\n\x11LOOSE_END_OVERDUE\x102\x12\x19\n\x15LOOSE_END_PART_FAILED\x10(\x12\x1c\n\x18LOOSE_END_REFUND_UNCLEAR\x10)\x12\x18\n\x14LOOSE_END_UNCOMPARED\x10<\x12\x12\n\x0eLOOSE_END_TWIN\x10=*k\n\nSuccession\x12\x1a\n\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n\x12SUCCESSION_REPLACE\x10\x01\x12\x13\n\x0fSUCCESSION_SWAP\x10\x02\x12\x14\n\x10SUCCESSION_AMEND\x10\x03*~\n\x07CallEnd\x12\x18\n\x14CALL_END_UNSPECIFIED\x10\x00\x12\x13\n\x0fCALL_END_FAILED\x10\x01\x12\x1a\n\x16CALL_END_CANCEL_FAILED\x10\x02\x12\x15\n\x11CALL_END_OBTAINED\x10\x03\x12\x11\n\rCALL_END_KEPT\x10\x04*`\n\x0bStartUnread\x12\x1c\n\x18START_UNREAD_UNSPECIFIED\x10\x00\x12\x1a\n\x16START_UNREAD_IF_NEEDED\x10\x01\x12\x17\n\x13START_UNREAD_ALWAYS\x10\x02*H\n\x05Guard\x12\x15\n\x11GUARD_UNSPECIFIED\x10\x00\x12\x10\n\x0cGUARD_PASSED\x10\x01\x12\x16\n\x12GUARD_ASKED_NOBODY\x10\x02*\x9d\x01\n\tIfDiffers\x12\x1a\n\x16IF_DIFFERS_UNSPECIFIED\x10\x00\x12\x15\n\x11IF_DIFFERS_REFUSE\x10\x01\x12\x13\n\x0fIF_DIFFERS_KEEP\x10\x02\x12\x16\n\x12IF_DIFFERS_REPLACE\x10\x03\x12\x13\n\x0fIF_DIFFERS_SWAP\x10\x04\x12\x1b\n\x17IF_DIFFERS_KEEP_OR_SWAP\x10\x05*z\n\x0bTurnCallEnd\x12\x1d\n\x19TURN_CALL_END_UNSPECIFIED\x10\x00\x12\x16\n\x12TURN_CALL_END_DONE\x10\x01\x12\x18\n\x14TURN_CALL_END_FAILED\x10\x02\x12\x1a\n\x16TURN_CALL_END_REJECTED\x10\x03*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*`\n\x06Report\x12\x16\n\x12REPORT_UNSPECIFIED\x10\x00\x12\x14\n\x10REPORT_CONFIRMED\x10\x01\x12\x10\n\x0cREPORT_ENDED\x10\x02\x12\x16\n\x12REPORT_UNDO_FAILED\x10\x03*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*H\n\x07Overdue\x12\x17\n\x13OVERDUE_UNSPECIFIED\x10\x00\x12\x10\n\x0cOVERDUE_LIST\x10\x01\x12\x12\n\x0eOVERDUE_CANCEL\x10\x02*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xc6\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07\x12\x11\n\rOUTCOME_ENDED\x10\x08*\xce\x02\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x08\x12\x11\n\rREASON_UNDONE\x10\t\x12\x10\n\x0cREASON_UNMET\x10\n\x12\x14\n\x10REASON_UNFOUNDED\x10\x0b\x12\x10\n\x0cREASON_STALE\x10\x0c\x12\x12\n\x0eREASON_DIFFERS\x10\r\x12\x13\n\x0fREASON_WITHHELD\x10\x0e\x12\x18\n\x14REASON_PROVIDER_DOWN\x10\x0f2\xfc\x0e\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12O\n\x08ClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12R\n\tCheckTurn\x12!.intentledger.v1.CheckTurnRequest\x1a".intentledger.v1.CheckTurnResponse\x12C\n\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12I\n\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12O\n\x08OpenTurn\x12 .intentledger.v1.OpenTurnRequest\x1a!.intentledger.v1.OpenTurnResponse\x12X\n\x0bEndTurnCall\x12#.intentledger.v1.EndTurnCallRequest\x1a$.intentledger.v1.EndTurnCallResponse\x12R\n\tPauseTurn\x12!.intentledger.v1.PauseTurnRequest\x1a".intentledger.v1.PauseTurnResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bListEntries\x12#.intentledger.v1.ListEntriesRequest\x1a$.intentledger.v1.ListEntriesResponse\x12X\n\x0bGetStanding\x12#.intentledger.v1.GetStandingRequest\x1a$.intentledger.v1.GetStandingResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1cintentledger/v1/ledger.proto\x12\x0fintentledger.v1\x1a\x1eintentledger/v1/accounts.proto\x1a\x1bintentledger/v1/money.proto"G\n\x07Attempt\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"a\n\x06Intent\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n\x07subject\x18\x02 \x01(\tR\x07subject\x12)\n\x04span\x18\x03 \x01(\x0b2\x15.intentledger.v1.SpanR\x04span"*\n\x04Span\x12\x12\n\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n\x02to\x18\x02 \x01(\x03R\x02to"\xa7\x0b\n\x05Claim\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n\x04step\x18\x03 \x01(\tR\x04step\x12\x14\n\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12/\n\x06intent\x18\x05 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05fence\x18\x06 \x01(\x04R\x05fence\x121\n\x05state\x18\x07 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x18\n\x07request\x18\t \x01(\x0cR\x07request\x12\x18\n\x07receipt\x18\n \x01(\x0cR\x07receipt\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x0c \x01(\x03R\x06amount\x12\x1d\n\ncommit_seq\x18\r \x01(\x04R\tcommitSeq\x12!\n\x0ccommit_epoch\x18\x0e \x01(\x04R\x0bcommitEpoch\x12"\n\rclaimed_at_ms\x18\x0f \x01(\x03R\x0bclaimedAtMs\x12"\n\rworker_lag_ms\x18\x10 \x01(\x04R\x0bworkerLagMs\x12\x1f\n\x0bsearch_only\x18\x11 \x01(\x08R\nsearchOnly\x12!\n\x0ctoken_unread\x18U \x01(\x08R\x0btokenUnread\x12\x18\n\x07pending\x18\x12 \x01(\x08R\x07pending\x12\x1c\n\tunfounded\x18\x13 \x01(\x08R\tunfounded\x12\x14\n\x05ended\x18\x14 \x01(\x08R\x05ended\x12\x1a\n\x08disputed\x18\x15 \x01(\x08R\x08disputed\x12\x18\n\x07grouped\x18\x16 \x01(\x08R\x07grouped\x122\n\x07follows\x18\x17 \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x122\n\x07amended\x18\x18 \x03(\x0b2\x18.intentledger.v1.AmendedR\x07amended\x12\x19\n\x08trace_id\x18\x19 \x01(\tR\x07traceId\x12\x18\n\x07summary\x18\x1a \x01(\tR\x07summary\x12$\n\x0bneeds_token\x18\x1b \x01(\x08H\x00R\nneedsToken\x88\x01\x01\x128\n\nloose_ends\x18\x1c \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x10\n\x03why\x18\x1d \x01(\tR\x03why\x12\x16\n\x06remedy\x18\x1e \x01(\tR\x06remedy\x12%\n\x0eamount_unknown\x18\x1f \x01(\x08R\ramountUnknown\x12\'\n\x0frequest_unknown\x18  \x01(\x08R\x0erequestUnknown\x12\x1f\n\x0bwritten_off\x18! \x01(\x08R\nwrittenOff\x12*\n\x11payloads_left_out\x18$ \x01(\x08R\x0fpayloadsLeftOut\x12\x1c\n\texclusive\x18o \x01(\x08R\texclusive\x12\x18\n\x07assumed\x18x \x01(\x08R\x07assumed\x12\x19\n\x08no_check\x18z \x01(\x08R\x07noCheck\x12\x1a\n\x08refunded\x18" \x01(\x03R\x08refunded\x12\x18\n\x07version\x18# \x01(\x04R\x07version\x12\x18\n\x07lineage\x182 \x01(\tR\x07lineage\x12!\n\x0cstopped_step\x183 \x01(\tR\x0bstoppedStep\x12)\n\x04part\x18( \x01(\x0b2\x15.intentledger.v1.PartR\x04part\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x1d\n\nassumed_by\x18y \x01(\tR\tassumedByB\x0e\n\x0c_needs_token"`\n\x07Follows\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12-\n\x03how\x18\x02 \x01(\x0e2\x1b.intentledger.v1.SuccessionR\x03how\x12\x10\n\x03seq\x18\x03 \x01(\x04R\x03seq"\xc0\x01\n\x07Amended\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x02 \x01(\x0cR\x07receipt\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07request\x18\x04 \x01(\x0cR\x07request\x12(\n\x10receipt_left_out\x18\x05 \x01(\x08R\x0ereceiptLeftOut\x12)\n\x04part\x18( \x01(\x0b2\x15.intentledger.v1.PartR\x04part"_\n\x04Need\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x10\n\x03key\x18\x03 \x01(\tR\x03key"\xb6\x04\n\x0cBeginRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x12\n\x04step\x18\x02 \x01(\tR\x04step\x12\x1d\n\nattempt_id\x18\x03 \x01(\tR\tattemptId\x12\x19\n\x08lease_ms\x18\x04 \x01(\rR\x07leaseMs\x12\x1a\n\x08takeover\x18\x05 \x01(\x08R\x08takeover\x12\x17\n\x07wait_ms\x18\x06 \x01(\rR\x06waitMs\x12\x12\n\x04rank\x18\x07 \x01(\x04R\x04rank\x12\x16\n\x06reopen\x18\x08 \x01(\x04R\x06reopen\x12\x18\n\x07resumes\x18\t \x01(\tR\x07resumes\x12\x14\n\x05input\x18< \x01(\x0cR\x05input\x12!\n\x0cresumes_turn\x18F \x01(\tR\x0bresumesTurn\x12\x1a\n\x08approval\x18G \x01(\tR\x08approval\x123\n\x08requires\x182 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x123\n\x05claim\x18d \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x05claim\x127\n\x07compare\x18f \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x07compare\x127\n\tdecisions\x18e \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x18\n\x07backlog\x18x \x01(\x08R\x07backlog"\xdf\x03\n\rBeginResponse\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x12\n\x04done\x18\x02 \x01(\x08R\x04done\x12\x16\n\x06result\x18\x03 \x01(\x0cR\x06result\x127\n\tdecisions\x18\x04 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x124\n\tinherited\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\tinherited\x12\x12\n\x04view\x18\x06 \x01(\tR\x04view\x124\n\tcancelled\x18\x07 \x03(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08briefing\x18\x08 \x01(\tR\x08briefing\x12\x18\n\x07briefed\x18\t \x03(\tR\x07briefed\x123\n\x06paused\x18F \x03(\x0b2\x1b.intentledger.v1.PausedTurnR\x06paused\x124\n\x05claim\x18d \x01(\x0b2\x1e.intentledger.v1.ClaimResponseR\x05claim\x12\x14\n\x05level\x18e \x01(\rR\x05level"D\n\x0cRenewRequest\x124\n\x08attempts\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x08attempts"y\n\rRenewResponse\x120\n\x06fenced\x18\x01 \x03(\x0b2\x18.intentledger.v1.AttemptR\x06fenced\x126\n\tunreached\x18\x02 \x03(\x0b2\x18.intentledger.v1.AttemptR\tunreached"H\n\x08Decision\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x0cR\x05value\x12\x14\n\x05epoch\x18\x03 \x01(\x04R\x05epoch"\x92\x01\n\rDecideRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x125\n\x08decision\x18\x02 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision\x12\x16\n\x06revise\x18\x03 \x01(\x08R\x06revise"G\n\x0eDecideResponse\x125\n\x08decision\x18\x01 \x01(\x0b2\x19.intentledger.v1.DecisionR\x08decision"\xdd\x02\n\rFinishRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x16\n\x06result\x18\x02 \x01(\x0cR\x06result\x12\x12\n\x04seen\x18\x03 \x01(\tR\x04seen\x123\n\x08requires\x18\x04 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x122\n\x05calls\x18\x05 \x03(\x0b2\x1c.intentledger.v1.CallOutcomeR\x05calls\x12\'\n\x0fleave_unfounded\x18\x06 \x01(\x08R\x0eleaveUnfounded\x12!\n\x0callow_undone\x18F \x01(\x08R\x0ballowUndone\x127\n\tdecisions\x18d \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions"\xe6\x01\n\x0bCallOutcome\x12*\n\x03end\x18\x01 \x01(\x0e2\x18.intentledger.v1.CallEndR\x03end\x12/\n\x06intent\x18\x02 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x14\n\x05token\x18\x03 \x01(\tR\x05token\x12\x1c\n\nin_the_way\x18\x04 \x03(\tR\x08inTheWay\x12,\n\x05terms\x18F \x01(\x0b2\x16.intentledger.v1.TermsR\x05terms\x12\x18\n\x07granted\x18G \x01(\x08R\x07granted"\x10\n\x0eFinishResponse"D\n\x0eReleaseRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt"\x11\n\x0fReleaseResponse"\xa9\x0b\n\x0cClaimRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x19\n\x08claim_id\x18\x02 \x01(\tR\x07claimId\x12/\n\x06intent\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x1a\n\x08provider\x18\x04 \x01(\tR\x08provider\x12\x18\n\x07request\x18\x05 \x01(\x0cR\x07request\x12\x16\n\x06budget\x18\x06 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x07 \x01(\x03R\x06amount\x127\n\tdecisions\x18\x08 \x03(\x0b2\x19.intentledger.v1.DecisionR\tdecisions\x12\x17\n\x07wait_ms\x18\t \x01(\rR\x06waitMs\x12$\n\x0eworker_time_ms\x18\n \x01(\x03R\x0cworkerTimeMs\x12\x16\n\x06strict\x18\x0b \x01(\x08R\x06strict\x12)\n\x03dry\x18\x0c \x01(\x0b2\x17.intentledger.v1.DryRunR\x03dry\x12+\n\x05needs\x18\r \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs\x12$\n\x0ecancel_on_loss\x18\x0e \x01(\x08R\x0ccancelOnLoss\x122\n\x07follows\x18\x0f \x01(\x0b2\x18.intentledger.v1.FollowsR\x07follows\x12\x19\n\x08trace_id\x18\x10 \x01(\tR\x07traceId\x129\n\nif_differs\x18\x11 \x01(\x0e2\x1a.intentledger.v1.IfDiffersR\tifDiffers\x12\x10\n\x03seq\x18\x12 \x01(\x04R\x03seq\x12\x12\n\x04seen\x18\x13 \x01(\tR\x04seen\x124\n\tpriced_on\x18\x14 \x03(\x0b2\x17.intentledger.v1.PricedR\x08pricedOn\x12$\n\x0eamount_is_zero\x18\x15 \x01(\x08R\x0camountIsZero\x12!\n\x0cstands_alone\x18\x16 \x01(\x08R\x0bstandsAlone\x12\x1a\n\x08spelling\x18\x17 \x01(\x07R\x08spelling\x12?\n\x0cstart_unread\x18\x18 \x01(\x0e2\x1c.intentledger.v1.StartUnreadR\x0bstartUnread\x12\x12\n\x04tool\x18\x19 \x01(\tR\x04tool\x12!\n\x0ctool_variant\x18\x1a \x01(\rR\x0btoolVariant\x12%\n\x0eother_variants\x18\x1b \x03(\rR\rotherVariants\x12\x1a\n\x08decimals\x18\x1c \x01(\x0cR\x08decimals\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05terms\x12,\n\x04turn\x18F \x01(\x0b2\x18.intentledger.v1.TurnRefR\x04turn\x12,\n\x05guard\x18G \x01(\x0e2\x16.intentledger.v1.GuardR\x05guard\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x1c\n\texclusive\x18o \x01(\x08R\texclusive\x12\x17\n\x07in_loop\x18x \x01(\x08R\x06inLoop\x12\x1a\n\x08rollback\x18y \x01(\x08R\x08rollback\x12\x1d\n\nraises_seq\x18z \x01(\x08R\traisesSeq\x12\x19\n\x08by_model\x18{ \x01(\x08R\x07byModel\x12+\n\x05after\x18| \x03(\x0b2\x15.intentledger.v1.NeedR\x05after\x12?\n\x0coutside_sale\x18} \x01(\x0b2\x1c.intentledger.v1.OutsideSaleR\x0boutsideSale"]\n\x0bOutsideSale\x12\x16\n\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x18\n\x07receipt\x18\x02 \x01(\x0cR\x07receipt\x12\x1c\n\nmade_at_ms\x18\x03 \x01(\x03R\x08madeAtMs"6\n\x06Priced\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n\x06amount\x18\x02 \x01(\x03R\x06amount"\xa4\x01\n\x10CheckTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12/\n\x05calls\x18\x02 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n\x07wait_ms\x18\x03 \x01(\rR\x06waitMs\x12\x12\n\x04seen\x18\x04 \x01(\tR\x04seen"\x88\x03\n\x08TurnCall\x123\n\x05claim\x18\x01 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x05claim\x12\x16\n\x06cancel\x18\x02 \x01(\tR\x06cancel\x12\x12\n\x04keep\x18\x03 \x01(\tR\x04keep\x12\x1a\n\x08unpriced\x18\x04 \x01(\x08R\x08unpriced\x12\x0e\n\x02id\x18F \x01(\tR\x02id\x12.\n\x03end\x18G \x01(\x0e2\x1c.intentledger.v1.TurnCallEndR\x03end\x12\x1d\n\nopen_ended\x18H \x01(\x08R\topenEnded\x12\x16\n\x06queued\x18I \x01(\x08R\x06queued\x12\x16\n\x06edited\x18J \x01(\x08R\x06edited\x12\x18\n\x07wording\x18K \x01(\tR\x07wording\x12\x14\n\x05shown\x18L \x03(\x03R\x05shown\x12,\n\x0funedited_amount\x18M \x01(\x03H\x00R\x0euneditedAmount\x88\x01\x01B\x12\n\x10_unedited_amount"1\n\x07TurnRef\x12\x12\n\x04turn\x18\x01 \x01(\tR\x04turn\x12\x12\n\x04call\x18\x02 \x01(\tR\x04call"\x90\x02\n\x0fOpenTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x1d\n\nrequest_id\x18\x02 \x01(\tR\trequestId\x12/\n\x05calls\x18\x03 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12\x12\n\x04seen\x18\x05 \x01(\tR\x04seen\x12\x1a\n\x08approval\x18\x06 \x01(\tR\x08approval\x120\n\x06within\x18\x07 \x01(\x0b2\x18.intentledger.v1.TurnRefR\x06within"x\n\x10OpenTurnResponse\x12\x12\n\x04turn\x18\x01 \x01(\tR\x04turn\x12\x16\n\x06passes\x18\x02 \x01(\x08R\x06passes\x128\n\x08verdicts\x18\x03 \x03(\x0b2\x1c.intentledger.v1.TurnVerdictR\x08verdicts"\xa6\x01\n\x12EndTurnCallRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12,\n\x04call\x18\x02 \x01(\x0b2\x18.intentledger.v1.TurnRefR\x04call\x12.\n\x03end\x18\x03 \x01(\x0e2\x1c.intentledger.v1.TurnCallEndR\x03end"\x15\n\x13EndTurnCallResponse"\xb1\x01\n\x10PauseTurnRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x10\n\x03key\x18\x02 \x01(\tR\x03key\x12/\n\x05calls\x18\x03 \x03(\x0b2\x19.intentledger.v1.TurnCallR\x05calls\x12\x12\n\x04seen\x18\x04 \x01(\tR\x04seen\x12\x12\n\x04memo\x18\x05 \x01(\x0cR\x04memo"\'\n\x11PauseTurnResponse\x12\x12\n\x04turn\x18\x01 \x01(\tR\x04turn"B\n\nPausedTurn\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n\x04memo\x18\x03 \x01(\x0cR\x04memo"y\n\x11CheckTurnResponse\x12\x16\n\x06passes\x18\x01 \x01(\x08R\x06passes\x128\n\x08verdicts\x18\x02 \x03(\x0b2\x1c.intentledger.v1.TurnVerdictR\x08verdicts\x12\x12\n\x04view\x18\x03 \x01(\tR\x04view"\xbb\x01\n\x0bTurnVerdict\x12\x12\n\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n\x07message\x18\x02 \x01(\tR\x07message\x122\n\x07refusal\x18\x03 \x01(\x0b2\x18.intentledger.v1.RefusalR\x07refusal\x126\n\x06answer\x18\x04 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06answer\x12\x12\n\x04wave\x18\x05 \x01(\rR\x04wave"\x88\x01\n\x0fClaimAllRequest\x125\n\x06claims\x18\x01 \x03(\x0b2\x1d.intentledger.v1.ClaimRequestR\x06claims\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12%\n\x0ereads_declined\x18\x03 \x01(\x08R\rreadsDeclined"J\n\x10ClaimAllResponse\x126\n\x06claims\x18\x01 \x03(\x0b2\x1e.intentledger.v1.ClaimResponseR\x06claims"|\n\x06DryRun\x12\x1c\n\tcancelled\x18\x01 \x03(\tR\tcancelled\x125\n\x06beside\x18\x02 \x03(\x0b2\x1d.intentledger.v1.PlannedClaimR\x06beside\x12\x1d\n\nneeds_only\x18\x03 \x01(\x08R\tneedsOnly"o\n\x0cPlannedClaim\x12/\n\x06intent\x18\x01 \x01(\x0b2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount"\xb1\x03\n\rClaimResponse\x12\x18\n\x07granted\x18\x01 \x01(\x08R\x07granted\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n\x07differs\x18\x03 \x01(\x08R\x07differs\x12,\n\x05needs\x18\x05 \x03(\x0b2\x16.intentledger.v1.ClaimR\x05needs\x12\x1f\n\x0bneeds_token\x18\x04 \x01(\x08R\nneedsToken\x125\n\namended_to\x18\x06 \x01(\x0b2\x16.intentledger.v1.ClaimR\tamendedTo\x124\n\tcancelled\x18\x07 \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x1a\n\x08refunded\x18\t \x01(\x03R\x08refunded\x12\x16\n\x06unread\x18\n \x01(\x08R\x06unread\x12\x1a\n\x08searched\x18\x0b \x01(\x08R\x08searched\x12\x1a\n\x08declined\x18\x0c \x01(\x08R\x08declined"\xbf\x01\n\x0bMarkRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n\x04read\x18\x03 \x01(\x08R\x04read\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x10\n\x03seq\x18\x05 \x01(\x04R\x03seq\x12\x18\n\x07started\x18\x06 \x01(\x08R\x07startedB\t\n\x07_amount"\x0e\n\x0cMarkResponse"\xae\x02\n\rCommitRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06finish\x18\x05 \x01(\x08R\x06finish\x12\x16\n\x06result\x18\x06 \x01(\x0cR\x06result\x12\x18\n\x07pending\x18\x07 \x01(\x08R\x07pending\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x123\n\x08requires\x18\t \x03(\x0b2\x17.intentledger.v1.IntentR\x08requiresB\t\n\x07_amount"Z\n\x0eCommitResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n\x08finished\x18\x02 \x01(\x08R\x08finished"\x96\x01\n\x0bFailRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n\x08declined\x18\x03 \x01(\x08R\x08declined\x12!\n\x0ctoken_unread\x18U \x01(\x08R\x0btokenUnread"T\n\x0cFailResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n\x06advice\x18\x02 \x01(\tR\x06advice"\x96\x03\n\x0eResolveRequest\x122\n\x07attempt\x18\x01 \x01(\x0b2\x18.intentledger.v1.AttemptR\x07attempt\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12;\n\nresolution\x18\x03 \x01(\x0e2\x1b.intentledger.v1.ResolutionR\nresolution\x12\x17\n\x07wait_ms\x18\x04 \x01(\rR\x06waitMs\x12 \n\x0bprovisional\x18\x05 \x01(\x08R\x0bprovisional\x12\x10\n\x03seq\x18\x06 \x01(\x04R\x03seq\x12/\n\x06rebase\x18\x07 \x01(\x0b2\x17.intentledger.v1.RebaseR\x06rebase\x12\x12\n\x04seen\x18\x08 \x01(\tR\x04seen\x12!\n\x0cstands_alone\x18\t \x01(\x08R\x0bstandsAlone\x12,\n\x04turn\x18F \x01(\x0b2\x18.intentledger.v1.TurnRefR\x04turn\x12\x1a\n\x08rollback\x18x \x01(\x08R\x08rollback"5\n\x06Rebase\x12+\n\x05needs\x18\x01 \x03(\x0b2\x15.intentledger.v1.NeedR\x05needs"?\n\x0fResolveResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\xdc\x01\n\rReportRequest\x12\x14\n\x05token\x18\x01 \x01(\tR\x05token\x121\n\x07outcome\x18\x02 \x01(\x0e2\x17.intentledger.v1.ReportR\x07outcome\x12\x18\n\x07receipt\x18\x03 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x04 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x12\n\x04task\x18\x05 \x01(\tR\x04task\x12,\n\x05terms\x18( \x01(\x0b2\x16.intentledger.v1.TermsR\x05termsB\t\n\x07_amount">\n\x0eReportResponse\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim"\x80\x01\n\x06Budget\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x1a\n\x08reserved\x18\x03 \x01(\x03R\x08reserved\x12\x14\n\x05spent\x18\x04 \x01(\x03R\x05spent\x12\x1a\n\x08currency\x18( \x01(\tR\x08currency"\xdf\x03\n\x0eSetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12F\n\x07budgets\x18\x02 \x03(\x0b2,.intentledger.v1.SetTaskRequest.BudgetsEntryR\x07budgets\x12)\n\x04gate\x18\x03 \x01(\x0e2\x15.intentledger.v1.GateR\x04gate\x12)\n\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12O\n\ncurrencies\x18( \x03(\x0b2/.intentledger.v1.SetTaskRequest.CurrenciesEntryR\ncurrencies\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x12\x18\n\x07backlog\x18x \x01(\x08R\x07backlog\x1a:\n\x0cBudgetsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n\x0fCurrenciesEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\tR\x05value:\x028\x01"\xa9\x01\n\x08Deadline\x123\n\x08requires\x18\x01 \x03(\x0b2\x17.intentledger.v1.IntentR\x08requires\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1b\n\twithin_ms\x18\x03 \x01(\x04R\x08withinMs\x126\n\totherwise\x18\x04 \x01(\x0e2\x18.intentledger.v1.OverdueR\totherwise"<\n\x0fSetTaskResponse\x12)\n\x10settings_version\x18\x01 \x01(\x04R\x0fsettingsVersion"$\n\x0eGetTaskRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task"\x85\x02\n\x0fGetTaskResponse\x121\n\x07budgets\x18\x01 \x03(\x0b2\x17.intentledger.v1.BudgetR\x07budgets\x12*\n\x04open\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x04open\x12)\n\x10settings_version\x18\x03 \x01(\x04R\x0fsettingsVersion\x125\n\x08deadline\x182 \x01(\x0b2\x19.intentledger.v1.DeadlineR\x08deadline\x121\n\x07overdue\x183 \x03(\x0b2\x17.intentledger.v1.IntentR\x07overdue"[\n\x12ListEffectsRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"\\\n\x13ListEffectsResponse\x121\n\x07effects\x18\x01 \x03(\x0b2\x17.intentledger.v1.EffectR\x07effects\x12\x12\n\x04more\x18\x02 \x01(\x08R\x04more"\x87\x01\n\x06Effect\x12\x10\n\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n\x05claim\x18\x02 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12*\n\x0eclaimed_amount\x18\x03 \x01(\x03H\x00R\rclaimedAmount\x88\x01\x01B\x11\n\x0f_claimed_amount"\xba\x01\n\x12GetStandingRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x1b\n\tafter_seq\x18\x02 \x01(\x04R\x08afterSeq\x129\n\x0boverlapping\x18\x03 \x01(\x0b2\x17.intentledger.v1.IntentR\x0boverlapping\x128\n\x07preview\x18\xd2\x01 \x01(\x0b2\x1d.intentledger.v1.ClaimRequestR\x07preview"\xf1\x03\n\x13GetStandingResponse\x129\n\x07effects\x18\x01 \x03(\x0b2\x1f.intentledger.v1.StandingEffectR\x07effects\x12H\n\x06totals\x18\x02 \x03(\x0b20.intentledger.v1.GetStandingResponse.TotalsEntryR\x06totals\x12\x19\n\x08next_seq\x18\x03 \x01(\x04R\x07nextSeq\x12\x18\n\x07version\x18\x04 \x01(\x04R\x07version\x12 \n\x0buncommitted\x18\x05 \x01(\x04R\x0buncommitted\x12@\n\x10totals_by_budget\x18\x06 \x03(\x0b2\x16.intentledger.v1.TotalR\x0etotalsByBudget\x12F\n\x12uncommitted_totals\x18\xcd\x01 \x03(\x0b2\x16.intentledger.v1.TotalR\x11uncommittedTotals\x129\n\x07preview\x18\xd2\x01 \x01(\x0b2\x1e.intentledger.v1.ClaimResponseR\x07preview\x1a9\n\x0bTotalsEntry\x12\x10\n\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01"\xb1\x01\n\x05Total\x12\x12\n\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x18\n\x07unknown\x18\x04 \x01(\rR\x07unknown\x12\x1a\n\x08currency\x18( \x01(\tR\x08currency\x12\x12\n\x04held\x18) \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18* \x01(\x03R\x08refunded"T\n\x0eStandingEffect\x12,\n\x05claim\x18\x01 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x14\n\x05needs\x18\x02 \x03(\tR\x05needs"\x87\x06\n\x12SetProviderRequest\x12\x12\n\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n\nmax_checks\x18\x02 \x01(\rR\tmaxChecks\x12\x1d\n\nbatch_size\x18\x03 \x01(\rR\tbatchSize\x120\n\x12late_call_bound_ms\x18\x04 \x01(\rH\x00R\x0flateCallBoundMs\x88\x01\x01\x12(\n\x10chore_timeout_ms\x18\x05 \x01(\rR\x0echoreTimeoutMs\x12\'\n\x10max_checks_per_s\x18\x06 \x01(\rR\rmaxChecksPerS\x12\x1a\n\x08capacity\x18\x07 \x01(\rR\x08capacity\x12*\n\x11storm_control_off\x18\x08 \x01(\x08R\x0fstormControlOff\x12\x1f\n\x0bneeds_token\x18\t \x01(\x08R\nneedsToken\x12\x18\n\x07version\x18\n \x01(\x04R\x07version\x12"\n\rkeys_per_item\x18\x0b \x01(\x08R\x0bkeysPerItem\x12(\n\x10pending_check_ms\x18\x0c \x01(\rR\x0ependingCheckMs\x12"\n\nif_version\x18\r \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12&\n\x0fnothing_to_undo\x182 \x01(\x08R\rnothingToUndo\x12A\n\raccount_rules\x18n \x03(\x0b2\x1c.intentledger.v1.AccountRuleR\x0caccountRules\x129\n\nif_unknown\x18x \x01(\x0e2\x1a.intentledger.v1.IfUnknownR\tifUnknown\x12\x1d\n\nordered_by\x18y \x01(\tR\torderedBy\x12:\n\x0bif_left_out\x18z \x01(\x0e2\x1a.intentledger.v1.IfLeftOutR\tifLeftOutB\x15\n\x13_late_call_bound_msB\r\n\x0b_if_version"/\n\x13SetProviderResponse\x12\x18\n\x07version\x18\x01 \x01(\x04R\x07version"\xe3\x01\n\x11PollChoresRequest\x12\x1a\n\x08provider\x18\x01 \x01(\tR\x08provider\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs\x12\x18\n\x07working\x18\x03 \x03(\tR\x07working\x12#\n\rcannot_cancel\x18\x04 \x01(\x08R\x0ccannotCancel\x12*\n\x11heeds_search_only\x18\x05 \x01(\x08R\x0fheedsSearchOnly\x12\x16\n\x06worker\x18\x06 \x01(\tR\x06worker\x12\x16\n\x06passes\x18\x07 \x01(\x08R\x06passes"\\\n\x12PollChoresResponse\x12.\n\x06chores\x18\x01 \x03(\x0b2\x16.intentledger.v1.ChoreR\x06chores\x12\x16\n\x06passed\x18\x02 \x01(\x08R\x06passed"\x8c\x01\n\x05Chore\x12\x0e\n\x02id\x18\x01 \x01(\tR\x02id\x12.\n\x04kind\x18\x02 \x01(\x0e2\x1a.intentledger.v1.ChoreKindR\x04kind\x12,\n\x05claim\x18\x03 \x01(\x0b2\x16.intentledger.v1.ClaimR\x05claim\x12\x15\n\x06age_ms\x18\x04 \x01(\x04R\x05ageMs"\xc9\x04\n\x07Finding\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x14\n\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n\x08chore_id\x18\x03 \x01(\tR\x07choreId\x122\n\x07outcome\x18\x04 \x01(\x0e2\x18.intentledger.v1.OutcomeR\x07outcome\x12\x18\n\x07receipt\x18\x05 \x01(\x0cR\x07receipt\x12\x1b\n\x06amount\x18\x06 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x16\n\x06manual\x18\x07 \x01(\x08R\x06manual\x12\x12\n\x04note\x18\x08 \x01(\tR\x04note\x12*\n\x11stamped_in_future\x18\t \x01(\x08R\x0fstampedInFuture\x12\x1f\n\x08corrects\x18\n \x01(\x0cH\x01R\x08corrects\x88\x01\x01\x12\x18\n\x07pending\x18\x0b \x01(\x08R\x07pending\x12!\n\x0creceipt_only\x18\x0c \x01(\x08R\x0breceiptOnly\x120\n\x11covers_amendments\x18\r \x01(\x08H\x02R\x10coversAmendments\x88\x01\x01\x12\x18\n\x07version\x18\x0e \x01(\x04R\x07version\x12\x1c\n\nmade_at_ms\x18\x0f \x01(\x03R\x08madeAtMs\x12%\n\x0efrom_statement\x18\x10 \x01(\x08R\rfromStatement\x12\x19\n\x08no_check\x18\x1e \x01(\x08R\x07noCheckB\t\n\x07_amountB\x0b\n\t_correctsB\x14\n\x12_covers_amendments"E\n\rSettleRequest\x124\n\x08findings\x18\x01 \x03(\x0b2\x18.intentledger.v1.FindingR\x08findings"@\n\x0eSettleResponse\x12.\n\x06claims\x18\x01 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims"\xd4\x05\n\x07Refusal\x12/\n\x06reason\x18\x01 \x01(\x0e2\x17.intentledger.v1.ReasonR\x06reason\x12.\n\x06claims\x18\x02 \x03(\x0b2\x16.intentledger.v1.ClaimR\x06claims\x12$\n\x0eretry_after_ms\x18\x03 \x01(\rR\x0cretryAfterMs\x12\x16\n\x06result\x18\x04 \x01(\x0cR\x06result\x12\x16\n\x06finish\x18\x05 \x01(\x04R\x06finish\x122\n\x08standing\x18\x06 \x03(\x0b2\x16.intentledger.v1.ClaimR\x08standing\x12\x18\n\x07version\x18\x07 \x01(\x04R\x07version\x12\x16\n\x06advice\x18\x08 \x01(\tR\x06advice\x12\x19\n\x08may_pass\x18\t \x01(\x08R\x07mayPass\x12\x12\n\x04view\x18\n \x01(\tR\x04view\x12\x1d\n\nchanged_by\x18\x0b \x03(\tR\tchangedBy\x121\n\x07missing\x18\x0c \x03(\x0b2\x17.intentledger.v1.IntentR\x07missing\x124\n\tcancelled\x18\r \x01(\x0b2\x16.intentledger.v1.ClaimR\tcancelled\x12\x1a\n\x08finished\x18\x0e \x01(\x08R\x08finished\x12\x1a\n\x08declined\x18\x0f \x01(\x08R\x08declined\x12\x14\n\x05ahead\x18F \x03(\tR\x05ahead\x122\n\x07account\x18n \x01(\x0b2\x18.intentledger.v1.AccountR\x07account\x123\n\x06holder\x18o \x01(\x0b2\x1b.intentledger.v1.SlotHolderR\x06holder\x12>\n\x0cholder_state\x18p \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x0bholderState*\xa8\x02\n\nClaimState\x12\x1b\n\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13CLAIM_STATE_CLAIMED\x10\x01\x12\x18\n\x14CLAIM_STATE_IN_DOUBT\x10\x02\x12\x15\n\x11CLAIM_STATE_FOUND\x10\x03\x12\x19\n\x15CLAIM_STATE_COMMITTED\x10\x04\x12\x1a\n\x16CLAIM_STATE_CANCELLING\x10\x05\x12\x1b\n\x17CLAIM_STATE_COMPENSATED\x10\x06\x12\x14\n\x10CLAIM_STATE_VOID\x10\x07\x12\x15\n\x11CLAIM_STATE_STRAY\x10\x08\x12\x19\n\x15CLAIM_STATE_DUPLICATE\x10\t\x12\x17\n\x13CLAIM_STATE_AMENDED\x10\n*\xa6\x03\n\x08LooseEnd\x12\x19\n\x15LOOSE_END_UNSPECIFIED\x10\x00\x12\x17\n\x13LOOSE_END_STEP_DIED\x10\x01\x12\x12\n\x0eLOOSE_END_LOST\x10\x02\x12\x17\n\x13LOOSE_END_UNFOUNDED\x10\x03\x12\x1c\n\x18LOOSE_END_CANCEL_REFUSED\x10\x04\x12\x14\n\x10LOOSE_END_UNPAID\x10\x05\x12\x1c\n\x18LOOSE_END_AMOUNT_UNKNOWN\x10\x06\x12\x1d\n\x19LOOSE_END_CANCEL_UNPROVEN\x10\x07\x12\x1a\n\x16LOOSE_END_CONTRADICTED\x10\x08\x12\x16\n\x12LOOSE_END_DISPUTED\x10\t\x12\x15\n\x11LOOSE_END_OVERDUE\x102\x12\x19\n\x15LOOSE_END_PART_FAILED\x10(\x12\x1c\n\x18LOOSE_END_REFUND_UNCLEAR\x10)\x12\x18\n\x14LOOSE_END_UNCOMPARED\x10<\x12\x12\n\x0eLOOSE_END_TWIN\x10=\x12\x16\n\x12LOOSE_END_LEFT_OUT\x10>*k\n\nSuccession\x12\x1a\n\x16SUCCESSION_UNSPECIFIED\x10\x00\x12\x16\n\x12SUCCESSION_REPLACE\x10\x01\x12\x13\n\x0fSUCCESSION_SWAP\x10\x02\x12\x14\n\x10SUCCESSION_AMEND\x10\x03*~\n\x07CallEnd\x12\x18\n\x14CALL_END_UNSPECIFIED\x10\x00\x12\x13\n\x0fCALL_END_FAILED\x10\x01\x12\x1a\n\x16CALL_END_CANCEL_FAILED\x10\x02\x12\x15\n\x11CALL_END_OBTAINED\x10\x03\x12\x11\n\rCALL_END_KEPT\x10\x04*`\n\x0bStartUnread\x12\x1c\n\x18START_UNREAD_UNSPECIFIED\x10\x00\x12\x1a\n\x16START_UNREAD_IF_NEEDED\x10\x01\x12\x17\n\x13START_UNREAD_ALWAYS\x10\x02*H\n\x05Guard\x12\x15\n\x11GUARD_UNSPECIFIED\x10\x00\x12\x10\n\x0cGUARD_PASSED\x10\x01\x12\x16\n\x12GUARD_ASKED_NOBODY\x10\x02*\x9d\x01\n\tIfDiffers\x12\x1a\n\x16IF_DIFFERS_UNSPECIFIED\x10\x00\x12\x15\n\x11IF_DIFFERS_REFUSE\x10\x01\x12\x13\n\x0fIF_DIFFERS_KEEP\x10\x02\x12\x16\n\x12IF_DIFFERS_REPLACE\x10\x03\x12\x13\n\x0fIF_DIFFERS_SWAP\x10\x04\x12\x1b\n\x17IF_DIFFERS_KEEP_OR_SWAP\x10\x05*z\n\x0bTurnCallEnd\x12\x1d\n\x19TURN_CALL_END_UNSPECIFIED\x10\x00\x12\x16\n\x12TURN_CALL_END_DONE\x10\x01\x12\x18\n\x14TURN_CALL_END_FAILED\x10\x02\x12\x1a\n\x16TURN_CALL_END_REJECTED\x10\x03*U\n\nResolution\x12\x1a\n\x16RESOLUTION_UNSPECIFIED\x10\x00\x12\x14\n\x10RESOLUTION_ADOPT\x10\x01\x12\x15\n\x11RESOLUTION_CANCEL\x10\x02*`\n\x06Report\x12\x16\n\x12REPORT_UNSPECIFIED\x10\x00\x12\x14\n\x10REPORT_CONFIRMED\x10\x01\x12\x10\n\x0cREPORT_ENDED\x10\x02\x12\x16\n\x12REPORT_UNDO_FAILED\x10\x03*:\n\x04Gate\x12\x14\n\x10GATE_UNSPECIFIED\x10\x00\x12\r\n\tGATE_TASK\x10\x01\x12\r\n\tGATE_STEP\x10\x02*H\n\x07Overdue\x12\x17\n\x13OVERDUE_UNSPECIFIED\x10\x00\x12\x10\n\x0cOVERDUE_LIST\x10\x01\x12\x12\n\x0eOVERDUE_CANCEL\x10\x02*C\n\tIfUnknown\x12\x1a\n\x16IF_UNKNOWN_UNSPECIFIED\x10\x00\x12\x1a\n\x16IF_UNKNOWN_ASSUME_DONE\x10\x01*>\n\tIfLeftOut\x12\x1b\n\x17IF_LEFT_OUT_UNSPECIFIED\x10\x00\x12\x14\n\x10IF_LEFT_OUT_KEEP\x10\x01*T\n\tChoreKind\x12\x1a\n\x16CHORE_KIND_UNSPECIFIED\x10\x00\x12\x14\n\x10CHORE_KIND_CHECK\x10\x01\x12\x15\n\x11CHORE_KIND_CANCEL\x10\x02*\xc6\x01\n\x07Outcome\x12\x17\n\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n\x0eOUTCOME_EXISTS\x10\x01\x12\x12\n\x0eOUTCOME_BARRED\x10\x02\x12\x12\n\x0eOUTCOME_ABSENT\x10\x03\x12\x15\n\x11OUTCOME_CANCELLED\x10\x04\x12\x10\n\x0cOUTCOME_KEPT\x10\x05\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x06\x12\x15\n\x11OUTCOME_THROTTLED\x10\x07\x12\x11\n\rOUTCOME_ENDED\x10\x08*\xce\x02\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n\rREASON_FENCED\x10\x01\x12\x0f\n\x0bREASON_BUSY\x10\x02\x12\x15\n\x11REASON_UNRESOLVED\x10\x03\x12\x13\n\x0fREASON_CONFLICT\x10\x04\x12\x10\n\x0cREASON_DRIFT\x10\x05\x12\x16\n\x12REASON_OVER_BUDGET\x10\x06\x12\x0f\n\x0bREASON_KEPT\x10\x07\x12\x11\n\rREASON_CLOSED\x10\x08\x12\x11\n\rREASON_UNDONE\x10\t\x12\x10\n\x0cREASON_UNMET\x10\n\x12\x14\n\x10REASON_UNFOUNDED\x10\x0b\x12\x10\n\x0cREASON_STALE\x10\x0c\x12\x12\n\x0eREASON_DIFFERS\x10\r\x12\x13\n\x0fREASON_WITHHELD\x10\x0e\x12\x18\n\x14REASON_PROVIDER_DOWN\x10\x0f2\xfc\x0e\n\x06Ledger\x12F\n\x05Begin\x12\x1d.intentledger.v1.BeginRequest\x1a\x1e.intentledger.v1.BeginResponse\x12F\n\x05Renew\x12\x1d.intentledger.v1.RenewRequest\x1a\x1e.intentledger.v1.RenewResponse\x12I\n\x06Decide\x12\x1e.intentledger.v1.DecideRequest\x1a\x1f.intentledger.v1.DecideResponse\x12I\n\x06Finish\x12\x1e.intentledger.v1.FinishRequest\x1a\x1f.intentledger.v1.FinishResponse\x12L\n\x07Release\x12\x1f.intentledger.v1.ReleaseRequest\x1a .intentledger.v1.ReleaseResponse\x12F\n\x05Claim\x12\x1d.intentledger.v1.ClaimRequest\x1a\x1e.intentledger.v1.ClaimResponse\x12O\n\x08ClaimAll\x12 .intentledger.v1.ClaimAllRequest\x1a!.intentledger.v1.ClaimAllResponse\x12R\n\tCheckTurn\x12!.intentledger.v1.CheckTurnRequest\x1a".intentledger.v1.CheckTurnResponse\x12C\n\x04Mark\x12\x1c.intentledger.v1.MarkRequest\x1a\x1d.intentledger.v1.MarkResponse\x12I\n\x06Commit\x12\x1e.intentledger.v1.CommitRequest\x1a\x1f.intentledger.v1.CommitResponse\x12C\n\x04Fail\x12\x1c.intentledger.v1.FailRequest\x1a\x1d.intentledger.v1.FailResponse\x12L\n\x07Resolve\x12\x1f.intentledger.v1.ResolveRequest\x1a .intentledger.v1.ResolveResponse\x12I\n\x06Report\x12\x1e.intentledger.v1.ReportRequest\x1a\x1f.intentledger.v1.ReportResponse\x12O\n\x08OpenTurn\x12 .intentledger.v1.OpenTurnRequest\x1a!.intentledger.v1.OpenTurnResponse\x12X\n\x0bEndTurnCall\x12#.intentledger.v1.EndTurnCallRequest\x1a$.intentledger.v1.EndTurnCallResponse\x12R\n\tPauseTurn\x12!.intentledger.v1.PauseTurnRequest\x1a".intentledger.v1.PauseTurnResponse\x12L\n\x07SetTask\x12\x1f.intentledger.v1.SetTaskRequest\x1a .intentledger.v1.SetTaskResponse\x12L\n\x07GetTask\x12\x1f.intentledger.v1.GetTaskRequest\x1a .intentledger.v1.GetTaskResponse\x12X\n\x0bListEffects\x12#.intentledger.v1.ListEffectsRequest\x1a$.intentledger.v1.ListEffectsResponse\x12X\n\x0bListEntries\x12#.intentledger.v1.ListEntriesRequest\x1a$.intentledger.v1.ListEntriesResponse\x12X\n\x0bGetStanding\x12#.intentledger.v1.GetStandingRequest\x1a$.intentledger.v1.GetStandingResponse\x12X\n\x0bSetProvider\x12#.intentledger.v1.SetProviderRequest\x1a$.intentledger.v1.SetProviderResponse\x12U\n\nPollChores\x12".intentledger.v1.PollChoresRequest\x1a#.intentledger.v1.PollChoresResponse\x12I\n\x06Settle\x12\x1e.intentledger.v1.SettleRequest\x1a\x1f.intentledger.v1.SettleResponseB+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         accounts_pb.desc(),
         money_pb.desc(),
@@ -5316,6 +5495,7 @@ _DESC = file_desc(
         "ReleaseRequest": ReleaseRequest,
         "ReleaseResponse": ReleaseResponse,
         "ClaimRequest": ClaimRequest,
+        "OutsideSale": OutsideSale,
         "Priced": Priced,
         "CheckTurnRequest": CheckTurnRequest,
         "TurnCall": TurnCall,
@@ -5379,6 +5559,8 @@ _DESC = file_desc(
         "Report": Report,
         "Gate": Gate,
         "Overdue": Overdue,
+        "IfUnknown": IfUnknown,
+        "IfLeftOut": IfLeftOut,
         "ChoreKind": ChoreKind,
         "Outcome": Outcome,
         "Reason": Reason,

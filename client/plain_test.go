@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"intentledger/client"
+	"intentledger/internal/tools/localcluster/clustertest"
+)
+
+func mailTo(who, provider string, err error) client.Effect {
+	return client.Effect{
+		Intent: &client.Intent{Kind: "mail", Subject: who}, Provider: provider, Request: []byte("hello"),
+		Call: func(context.Context, *client.Grant) ([]byte, error) { return []byte("sent"), err },
+	}
+}
+
+func TestPlainEffects(t *testing.T) {
+	t.Parallel()
+	tr := newTrip(t, client.Options{Addrs: clustertest.Start(t, 1).Addrs()})
+	mail := client.Provider{Name: "mail", NothingToUndo: true, IfUnknown: client.AssumeDone, IfLeftOut: client.Keep}
+	for _, p := range []client.Provider{mail, {Name: "post"}, {Name: "bank"}} {
+		must(t, tr.client.SetProvider(tr.ctx, p))
+	}
+
+	a := tr.begin(tr.step("mailing"))
+	done, err := a.Perform(tr.ctx, mailTo("ann", "mail", errTimeout))
+	must(t, err)
+	if !done.Assumed || done.AssumedBy == "" || done.Receipt != nil {
+		t.Errorf("the unclear mail is %v", done.Claim)
+	}
+	a = tr.begin(tr.step("mailing"))
+
+	sale := &client.Intent{Kind: "payment"}
+	apology := mailTo("bob", "mail", nil)
+	apology.After = []*client.Need{client.NeedKey(sale, "case-1")}
+	if _, err := a.Perform(tr.ctx, apology); !errors.Is(err, client.ErrUnmet) {
+		t.Errorf("the mail before its refund gets %v", err)
+	}
+	refund, err := a.Perform(tr.ctx, client.Effect{
+		Intent: sale, Provider: "bank", Purpose: client.Refund, Key: "case-1", Amount: 30, Currency: "usd", Call: apology.Call,
+		OutsideSale: &client.OutsideSale{Receipt: []byte("ch_1"), Amount: 100},
+	})
+	must(t, err)
+	equal(t, "what stays paid", refund.Part.Paid, 70)
+	_, err = a.Perform(tr.ctx, apology)
+	must(t, err)
+	must(t, a.Finish(tr.ctx, nil)) // Without Ann's mail.
+
+	serve(t, tr.client, client.Provider{Name: "post"})
+	patient := tr.step("letter")
+	patient.Patience = time.Hour
+	if _, err := tr.begin(patient).Perform(tr.ctx, mailTo("cat", "post", errTimeout)); !errors.Is(err, client.ErrParked) || tr.ctx.Err() != nil {
+		t.Errorf("a call with no check gets %v", err)
+	}
+
+	must(t, tr.client.SetProvider(tr.ctx, client.Provider{Name: "post", IfUnknown: client.AssumeDone}))
+	if err := tr.client.SetProvider(tr.ctx, client.Provider{Name: "post", IfUnknown: client.AssumeDone, Version: 7}); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("an order for an existing provider, without its version, gets %v", err)
+	}
+}
+
+func TestARepeatOfTheFirstCallDoesNotMakeTheSecondGood(t *testing.T) {
+	t.Parallel()
+	tr := newTrip(t, client.Options{Addrs: clustertest.Start(t, 1).Addrs()})
+	must(t, tr.client.SetProvider(tr.ctx, client.Provider{Name: "mail"}))
+	a := tr.begin(tr.step("mailing"))
+	for _, text := range []string{"first", "second", "first"} {
+		e := mailTo("ann", "mail", nil)
+		e.Request = []byte(text)
+		_, _ = a.Perform(tr.ctx, e)
+	}
+	if err := a.Finish(tr.ctx, nil); !errors.Is(err, client.ErrUnmet) {
+		t.Errorf("the Finish gets %v", err)
+	}
+}

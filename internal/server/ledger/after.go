@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A mail may have to come after a refund. That is mere order: it is judged once, before the grant, and nothing is kept of it.
+
+// unmetAfter is nil if all that a claim must come after is done.
+func (t rulebook) unmetAfter(r *v1.ClaimRequest, v *claimVerdict) *unmetNeed {
+	for _, earlier := range r.After {
+		named, known := t.namedByAfter(earlier)
+		if !known {
+			return &unmetNeed{unknownToken: earlier.Token}
+		}
+		if named = slices.DeleteFunc(named, v.dry.removes); len(named) == 0 {
+			return &unmetNeed{after: earlier}
+		}
+		for _, c := range named {
+			if c.commitSeq == 0 || c.failed() || c.flags.has(flagPending) || !t.heir(c).sound() {
+				return &unmetNeed{after: earlier, inTheWay: c}
+			}
+		}
+	}
+	return nil
+}
+
+// namedByAfter reports false for an unknown token.
+func (t rulebook) namedByAfter(earlier *v1.Need) (named []*claim, known bool) {
+	if earlier.Intent == nil {
+		c := t.findClaimByText(earlier.Token)
+		return []*claim{c}, c != nil
+	}
+	holders := slices.DeleteFunc(t.firstHolders(new(slotOf(earlier.Intent)), MaxNeeds), func(c *claim) bool { return c.flags.has(flagWrittenOff) })
+	if earlier.Key == "" {
+		return holders, true
+	}
+	for _, sale := range holders {
+		for _, purpose := range [...]v1.Purpose{purposeRefund, purposeAdd, purposeCapture} {
+			if part := t.partWithKey(sale, &v1.Terms{Purpose: purpose, Key: earlier.Key}); part != nil {
+				named = append(named, part)
+			}
+		}
+	}
+	return named, true
+}
+
+// comesAfterLaterWork reports whether a claim must come after an effect that its step made only later than some place, and has yet to repeat.
+func (t rulebook) comesAfterLaterWork(r *v1.ClaimRequest, s *step, place offset) bool {
+	return slices.ContainsFunc(r.After, func(earlier *v1.Need) bool {
+		named, known := t.namedByAfter(earlier)
+		return known && slices.ContainsFunc(named, func(c *claim) bool {
+			first := c
+			if earlier.Key == "" {
+				first = t.firstPart(c)
+			}
+			return first.at > place && s.awaitsRepeat(first) && !first.imported()
+		})
+	})
+}
+
+func (x *call) refuseAsEarly(u *unmetNeed) *v1.Result {
+	switch {
+	case u.inTheWay != nil:
+		return x.refuse(v1.Reason_REASON_UNMET, []*claim{u.inTheWay}, "it must come after a call that is not done, or no longer stands: %v", u.inTheWay)
+	case u.after.Key != "":
+		return x.refuse(v1.Reason_REASON_UNMET, nil, "it must come after the follow-up with the key %q, which has not been made", u.after.Key)
+	}
+	return x.refuse(v1.Reason_REASON_UNMET, nil, "it must come after an effect of the kind %q, and none stands that matches", u.after.Intent.GetKind())
+}
+
+// precedes reports whether a call of a turn is one that another must come after.
+func (c *turnCall) precedes(earlier *v1.Need) bool {
+	return c.meets(earlier) && (earlier.Key == "" || sameKey(earlier.Key, c.Claim.Terms.GetKey()))
+}
+
+// plans reports whether one of the turn's calls so far is that.
+func (u *turn) plans(earlier *v1.Need) bool {
+	return slices.ContainsFunc(u.planned, func(c *turnCall) bool { return c.precedes(earlier) })
+}

@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
+)
+
+// A step mails five of ten people and dies. One of the five leaves the list. Her mail cannot be undone, so by its provider's
+// setting the retry need not account for it. But a retry that has only spelled her name anew looks the same, and mails her
+// twice. So the mail is listed if another attempt has sent one of its kind. See journal/plain-effects.md.
+
+// flagLeftOut is stored from level 7 on.
+const flagLeftOut flags = 1 << 48
+
+// mayLeaveOut is for an effect that a step owes.
+func (t rulebook) mayLeaveOut(s *step, c *claim) bool {
+	settings := t.settingsOf(c.provider)
+	return settings.GetIfLeftOut() == v1.IfLeftOut_IF_LEFT_OUT_KEEP && t.env.Level >= wire.StatedLevel &&
+		s.entry(c.at) != nil && t.isPlain(c) && !c.flags.has(flagPending)
+}
+
+// withoutLeftOut takes those out of some owed effects.
+func (t rulebook) withoutLeftOut(s *step, owed []*claim) []*claim {
+	return slices.DeleteFunc(owed, func(c *claim) bool { return t.mayLeaveOut(s, c) })
+}
+
+// stillOwed returns the first effects without which an attempt cannot finish.
+func (t rulebook) stillOwed(s *step) []*claim {
+	return t.firstOwed(s, "", func(c *claim) bool { return !t.mayLeaveOut(s, c) })
+}
+
+// listLeftOut is for an attempt that is about to finish.
+func (x *call) listLeftOut(s *step) {
+	if s.owed == 0 {
+		return
+	}
+	first, last := map[uint32]offset{}, map[uint32]offset{}
+	for _, e := range s.claims {
+		if e.state == committed {
+			if last[e.kind] = e.at; first[e.kind] == 0 {
+				first[e.kind] = e.at
+			}
+		}
+	}
+	listed := 0
+	for _, e := range s.claims {
+		if e.owed() && listed < listedAtDeath && x.attemptOf(first[e.kind]) != x.attemptOf(last[e.kind]) {
+			c := x.claimAt(e.at)
+			x.listWithCause(c, flagLeftOut, []byte("a retry has left it out, and the step has sent another of its kind"))
+			listed++
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	v1 "intentledger/api/intentledger/v1"
+)
+
+// A support agent refunds an order that was paid in the web shop. Its refund brings that sale along, and the ledger imports it first.
+
+// importOutsideSales returns a result only if the request must wait for its imports.
+func (x *call) importOutsideSales(op *v1.Op) (result *v1.Result, waits bool) {
+	for r := range op.Claims() {
+		if r.OutsideSale == nil || op.GetBegin() != nil || op.GetPauseTurn() != nil || !x.findStep(op.Attempt().GetStep()).runs(op.Attempt().GetEpoch()) {
+			continue
+		}
+		// A sale that has gone must not come back to be refunded once more.
+		if wanted := slotOf(r.Intent); len(x.firstHolders(&wanted, 1)) > 0 || x.lastGone(&wanted) != nil {
+			continue
+		}
+		x.bringsSale = true
+		result = x.importEffect(&v1.ImportRequest{
+			Task: x.key.Name, Step: DefaultImportStep, Intent: r.Intent, Provider: r.Provider, RequestUnknown: true,
+			Receipt: r.OutsideSale.Receipt, Amount: r.OutsideSale.Amount, MadeAtMs: r.OutsideSale.MadeAtMs,
+			Terms: &v1.Terms{Purpose: purposeCharge, Currency: r.Terms.Currency}, Note: "brought by a refund of the step " + op.Attempt().Step,
+		})
+		if x.bringsSale = false; x.asks != nil || result.GetError() != nil {
+			return result, true
+		}
+	}
+	return nil, false
+}
+
+// isOtherSale reports whether the sale in a refund's slot is not the one that the refund has brought.
+func (t rulebook) isOtherSale(sale *claim, brought *v1.OutsideSale) bool {
+	if brought == nil {
+		return false
+	}
+	first := t.firstPart(sale)
+	receipts := [][]byte{t.payload(first.receipt), brought.Receipt}
+	if ids := [][]byte{idIn(receipts[0]), idIn(receipts[1])}; !slices.ContainsFunc(ids, func(id []byte) bool { return len(id) == 0 }) {
+		receipts = ids
+	}
+	return !bytes.Equal(receipts[0], receipts[1]) || first.imported() && first.amount != brought.Amount
+}
+
+const otherSaleInSlot = "the slot's sale has another id or amount than outside_sale; give each sale its own subject, or leave outside_sale out to refund this one"
+
+func (c *checker) outsideSale(r *v1.ClaimRequest) {
+	sale := r.GetOutsideSale()
+	if sale == nil || !c.ok() {
+		return
+	}
+	c.payload("outside_sale.receipt", sale.Receipt)
+	c.unixMs("outside_sale.made_at_ms", sale.MadeAtMs)
+	switch {
+	case r.Terms.GetPurpose() != purposeRefund || r.Terms.Of != "":
+		c.fail("outside_sale", "goes only with a refund, in place of terms.of")
+	case r.Terms.Currency == "":
+		c.fail("terms.currency", "is needed with outside_sale")
+	case sale.Amount <= 0:
+		c.fail("outside_sale.amount", "must be what was paid, and above 0")
+	case len(sale.Receipt) == 0:
+		c.fail("outside_sale.receipt", "is needed: give the provider's id of the sale")
+	}
+}
