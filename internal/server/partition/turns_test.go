@@ -80,3 +80,20 @@ func TestARestartedLeaderLoadsInSlicesAndFencesNoLiveAttempt(t *testing.T) {
 	}
 	g.demandShortPasses()
 }
+
+func TestANewLeaderReplaysFewTasksInATickButNotForLong(t *testing.T) {
+	g := newGroup(t)
+	const count = 200 * smallPerTick
+	g.await(g.sendMany(count, func(i int) any { return g.beginning(fmt.Sprint(i), "s", time.Minute) })...)
+	g.emptyCaches()
+	leader := g.leader()
+	leader.replica.Close()
+	leader.open(replica.Witnessed)
+	g.until("it leads", leader.replica.Serving)
+	if g.run(100 * time.Millisecond); g.liveAttempts() > 11*smallPerTick {
+		t.Errorf("%d tasks were replayed in ten ticks", g.liveAttempts())
+	}
+	if g.run(replayYieldsFor + 500*time.Millisecond); g.liveAttempts() != count {
+		t.Errorf("only %d of %d were replayed", g.liveAttempts(), count)
+	}
+}
