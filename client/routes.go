@@ -96,11 +96,11 @@ func (t *table) needsStandby(links []*link) bool {
 
 // pick returns the link to the leader if that is up, and otherwise that to the
 // home. After a failure it prefers a replica, and any node outside the rack of the one that failed,
-// since a rack fails as a whole. It returns avoid only if nothing else is up, and nil if nothing is.
+// since a rack fails as a whole. It returns avoid, or a node that is presumed lost, only if nothing else is up, and nil if nothing is.
 func (r *route) pick(avoid *node) (best *link) {
 	t, failed := r.table, avoid
 	if leader := r.leader.Load(); leader != nil && leader != avoid {
-		if l := leader.up(); l != nil {
+		if l := leader.up(); l != nil && !l.presumedLost() {
 			return l
 		}
 		if avoid == nil && (leader.failing.Load() || leader.link.Load() != nil) {
@@ -115,10 +115,10 @@ func (r *route) pick(avoid *node) (best *link) {
 		switch {
 		case !l.inUse():
 			continue
+		case l.node == avoid, l.presumedLost():
+			rank = avoided
 		case failed == nil:
 			return l
-		case l.node == avoid:
-			rank = avoided
 		case t.racks[failed] != "" && t.racks[l.node] == t.racks[failed]:
 			rank = sameRack
 		case slices.Contains(r.replicas, l.node):

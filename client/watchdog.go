@@ -17,7 +17,8 @@ const (
 	// asideFor is how long a silent link is kept, in case its node is only slow.
 	asideFor = 3 * time.Second
 	// A node that another has reported as silent gets only this fraction of the usual limit.
-	reportedShare = 8
+	// It gets no new operations once it has been silent for the second fraction.
+	reportedShare, presumedLostShare = 8, 64
 	// A stream's results name the leaders, and every dial fetches the routes. So only unary
 	// clients fetch them by the clock. Others do when a result names a member that they do not know.
 	refreshEvery      = 10 * time.Second
@@ -142,6 +143,11 @@ func (l *link) judge(slept time.Duration) (inDoubt bool) {
 }
 
 func (l *link) inUse() bool { return l.ctx.Err() == nil && !l.aside.Load() }
+
+// presumedLost is true while new operations would most likely only wait for the link to be left.
+func (l *link) presumedLost() bool {
+	return l.reported.Load() && l.owed.Load() > 0 && uptime()-l.silentFrom.Load() > int64(l.node.cluster.dialer.silence/presumedLostShare)
+}
 
 // leave sends a silent link's operations elsewhere. Its connection is kept, since a fleet that
 // redials would finish a slow node off, and is used again once the node answers the operations that
