@@ -17,6 +17,7 @@ const (
 
 	// A node's rate grows with its cores, and so must the room that saves it work. These are for each core.
 	idleTasksPerCore, roomyHeapPerCore = 24 * mib, 544 * mib
+	largestHeapPerCore                 = 2048 * mib
 	// The room was measured for these counts of cores, and no others.
 	fewestCores, mostCores = 2, 8
 )
@@ -35,6 +36,8 @@ type Budget struct {
 	AfterSurge int64
 	// RoomyHeap is how far garbage may swell the heap, if that makes collections rarer.
 	RoomyHeap int64
+	// LargestHeap takes its place while much is live, since each collection then holds requests up for long.
+	LargestHeap int64
 }
 
 // Divide returns the budget for a limit of at least LeastLimit. The room for idle tasks stops growing
@@ -51,10 +54,19 @@ func Divide(limit int64, cores int) Budget {
 	}
 	// Garbage alone must not fill the heap's budget.
 	roomy := min(counted*roomyHeapPerCore, heap*3/4)
+	largest := min(counted*largestHeapPerCore, heap*3/4)
 	return Budget{
 		Limit: limit, StoreCache: cache, Heap: heap,
-		IdleTasks: min(limit/24, counted*idleTasksPerCore), AfterSurge: limit / 12, RoomyHeap: roomy,
+		IdleTasks: min(limit/24, counted*idleTasksPerCore), AfterSurge: limit / 12, RoomyHeap: roomy, LargestHeap: largest,
 	}
+}
+
+// on returns the budget for a machine with so much memory. A limit that is all of it, as by default, says nothing of what else runs there.
+func (b Budget) on(machine int64) Budget {
+	if b.Limit >= machine {
+		b.LargestHeap = max(b.RoomyHeap, min(b.LargestHeap, b.Heap/4))
+	}
+	return b
 }
 
 // Available is the least of the machine's memory, the container's, and what the process's limit

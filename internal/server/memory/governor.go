@@ -9,6 +9,8 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
@@ -51,11 +53,12 @@ type Governor struct {
 // Govern applies a budget, and follows the heap until ctx ends. GOGC and GOMEMLIMIT are left
 // in force if they are set.
 func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
+	b = b.on(leastOf(memlimit.FromSystem))
 	g := &Governor{budget: b, log: log, trend: trend{survives: 1}}
 	starts := adviseHugePages(min(b.Heap, mostHugeBytes))
 	// The runtime does not count what is touched, so near its limit that could take the process past it.
-	starts = starts[:min(len(starts), int(b.RoomyHeap/pieceBytes))]
-	g.pacer = pacer{roomyHeap: b.RoomyHeap, runway: runway{starts: starts, touch: touchPiece}, measured: readHeap()}
+	starts = starts[:min(len(starts), int(b.LargestHeap/pieceBytes))]
+	g.pacer = pacer{roomyHeap: b.RoomyHeap, largestHeap: b.LargestHeap, runway: runway{starts: starts, touch: touchPiece}, measured: readHeap()}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.Heap)
 	}

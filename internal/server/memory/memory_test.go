@@ -67,6 +67,14 @@ func TestOnlyAHeapWithMuchGarbageIsCollectedBeforeARush(t *testing.T) {
 	}
 }
 
+func TestANodeWithNoLimitOfItsOwnLeavesMostOfTheMachineToOthers(t *testing.T) {
+	const limit = 8 << 30
+	b := Divide(limit, 2)
+	if own, shared := b.on(2*limit), b.on(limit); own.LargestHeap != 4<<30 || shared.LargestHeap > limit/4 || shared.LargestHeap < b.RoomyHeap {
+		t.Errorf("with its own limit: %+v, with the machine's: %+v", own, shared)
+	}
+}
+
 func TestAFullNodeLeavesRoomForItsCallsAndForWorkThatHasBegun(t *testing.T) {
 	for _, limit := range []int64{LeastLimit, 512 * mib, 4 << 30} {
 		g := &Governor{budget: Divide(limit, 2), log: slog.New(slog.DiscardHandler)}

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"math"
 	"runtime/debug"
 	"time"
 )
@@ -11,6 +12,10 @@ const (
 	// Requests wait longer during a collection, which takes over 100 ms on a busy node. So more
 	// garbage is allowed, to space collections collectEvery apart, up to the budget's RoomyHeap.
 	collectEvery = 30 * time.Second
+	// A mark takes the longer the more is live, and the longer it takes, the more requests it delays and the more it delays each.
+	// So a heap may also grow to this many times what is live, and up to the budget's LargestHeap, to space collections twice as far.
+	// See journal/slowest-waits.md.
+	heapPerLiveByte = 14
 	// The rate of garbage is measured over this long.
 	measureFor = time.Second
 )
@@ -18,12 +23,13 @@ const (
 // A pacer sets the size of the heap at which the runtime collects. Until the runway is long enough
 // it collects sooner, since that costs requests less than new memory would.
 type pacer struct {
-	roomyHeap int64
-	runway    runway
-	measured  heap
-	wanted    float64 // The garbage of collectEvery, at the highest rate since the last collection.
-	cycles    uint64
-	percent   int
+	roomyHeap, largestHeap int64
+
+	runway   runway
+	measured heap
+	wanted   float64 // The garbage of collectEvery, at the highest rate since the last collection.
+	cycles   uint64
+	percent  int
 
 	allocatedBefore uint64 // at the first look after the last collection
 }
@@ -37,8 +43,9 @@ func (p *pacer) pace(h heap) {
 	live := float64(h.live)
 	if p.wanted > leastGarbage { // A slower heap meets new memory too rarely for that to matter.
 		p.runway.extend(int64(h.held), int64(live+allowedGarbage(live, p.wanted, float64(p.roomyHeap))))
+		p.runway.extendSlowly(int64(live + p.room(live, math.MaxInt64)))
 	}
-	garbage := allowedGarbage(live, p.wanted, float64(min(p.roomyHeap, p.runway.end())))
+	garbage := p.room(live, p.runway.end())
 	// The runtime's smallest heap is 4 MiB times the percentage, however little is live.
 	percent := int(100 * garbage / max(live, 4*mib))
 	// A change stops the world for a moment, so small ones wait for the next collection.
@@ -52,6 +59,12 @@ func (p *pacer) pace(h heap) {
 	if h.nearlyFull(h.allocated - p.allocatedBefore) {
 		go collect(h)
 	}
+}
+
+// room is the garbage that may gather, within a size of the heap.
+func (p *pacer) room(live float64, heapBytes int64) float64 {
+	usual := allowedGarbage(live, p.wanted, float64(min(p.roomyHeap, heapBytes)))
+	return max(usual, min(2*p.wanted, min(heapPerLiveByte*live, float64(min(p.largestHeap, heapBytes)))-live))
 }
 
 // measure counts a part of measureFor as the whole, so that a surge shows at the next look.

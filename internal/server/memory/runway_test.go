@@ -39,3 +39,17 @@ func TestALookTouchesLittleIfThatIsSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestSpareRoomGetsAFiftiethOfTheTime(t *testing.T) {
+	for _, perPiece := range []time.Duration{100 * time.Microsecond, 10 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			r := runway{starts: make([]uintptr, 2048), touch: func(uintptr) { time.Sleep(perPiece) }}
+			for range 5 * time.Second / lookEvery {
+				r.extendSlowly(math.MaxInt64)
+			}
+			if spent := time.Duration(r.touched) * perPiece; spent != 100*time.Millisecond {
+				t.Errorf("at %v a piece, it spent %v of 5 s", perPiece, spent)
+			}
+		})
+	}
+}
