@@ -143,8 +143,26 @@ func BenchmarkWake(b *testing.B) {
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		t := tasks[i*7919%len(tasks)]
-		t.Repeats(begin)
+		t.Retries(begin)
 		t.Rest()
+	}
+}
+
+func TestARetryIsToldFromARepeatWhileTheOrphanIsStillLive(t *testing.T) {
+	env := newReplica(t, nil).env
+	task := ledger.New(env, ledger.Key{Name: "trip"})
+	first := &v1.BeginRequest{Task: "trip", Step: "s", AttemptId: "first"}
+	task.Apply(command(t, first), 1, true)
+	task.Rest()
+	resting, retry := task.Footprint(), &v1.BeginRequest{Step: "s", AttemptId: "next"}
+	if task.Repeats(retry) || !task.Retries(retry) {
+		t.Error("the retry was not taken for one")
+	}
+	if task.Footprint() != resting {
+		t.Error("the task was woken")
+	}
+	if !task.Repeats(first) {
+		t.Error("a repeat was not taken for one")
 	}
 }
 

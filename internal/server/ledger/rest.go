@@ -3,6 +3,8 @@ package ledger
 import (
 	"math"
 
+	"github.com/cespare/xxhash/v2"
+
 	"intentledger/internal/server/chain"
 )
 
@@ -41,9 +43,12 @@ type restingTask struct {
 	lastFence                    uint64
 	firstCallMs                  int64 // When its oldest CLAIMED claim was granted, if it has one.
 	attempts                     int32
-	openStep                     mark // Of a step that waits for a retry, if it has one.
+	openStep                     mark // Of a step that is not finished, if it has one.
+	attemptID                    mark // Of one of its live attempts, if it has any.
 	live, hasRested, hasOpenStep bool
 }
+
+func attemptMark(id string) mark { return markOf(xxhash.Sum64String(id)) }
 
 func (t *taskState) rests() bool { return t.folded == nil }
 
@@ -97,7 +102,10 @@ func (t *Task) Rest() {
 		t.resting.firstCallMs = min(t.resting.firstCallMs, t.bornMs+c.claimedMs)
 	}
 	for s := range t.steps.values() {
-		if !s.done() && !s.live() {
+		if s.live() {
+			t.resting.attemptID = markOf(s.attemptIDs[len(s.attemptIDs)-1])
+		}
+		if !s.done() && (!s.live() || !t.resting.hasOpenStep) { // One with no attempt is the likelier to be retried.
 			t.resting.openStep, t.resting.hasOpenStep = stepMark(s.name), true
 		}
 	}
