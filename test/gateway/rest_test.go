@@ -121,7 +121,7 @@ func TestOnlyAClearAnswerIsPassedOn(t *testing.T) {
 }
 
 func TestACallThatNothingCanCheckWaitsForAPerson(t *testing.T) {
-	w := newWorld(t, `"routes": {"POST /send": {"subject": "receipt"}}`, `"wait": "300ms",`)
+	w := newWorld(t, `"routes": {"POST /send": {"subject": "receipt"}}`, `"wait": "1h",`) // It hears at once.
 	w.onNext(failAfterActing)
 	w.expect("POST /send", `{}`, `504 unknown .*a person must settle`)
 	w.expect("POST /send", `{}`, `503 refused .*"unresolved"`)
@@ -262,4 +262,13 @@ func TestACheckRepeatsTheVeryBytesOfTheCall(t *testing.T) {
 			t.Errorf("the call was %s, and its repeat %s to %s", first, again, sent[1].RequestURI)
 		}
 	}
+}
+
+func TestACancelsPathMayNameItsTask(t *testing.T) {
+	w := newWorld(t, `"routes": {"POST /members/{member}/loans": {"task": "{path.member}", "subject": "{body.book}",
+		"cancel": {"request": "DELETE /members/{path.member}/loans/{result.id}", "cancelled": [{"status": 204}]}}}`)
+	id := w.expect("POST /members/"+w.name+"/loans", `{"book": 1}`, `201 done .*"id":"(\d+)"`)
+	w.expect("DELETE /members/other"+w.name+"/loans/"+id, ``, `409 refused`)
+	w.expect("DELETE /members/"+w.name+"/loans/"+id, ``, `204 done`)
+	w.expectRows(0)
 }

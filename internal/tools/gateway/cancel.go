@@ -25,9 +25,7 @@ func (g *Gateway) cancel(ctx context.Context, routes []*route, q *request, heade
 	ctx, stop := context.WithTimeoutCause(ctx, g.config.Wait.Duration+slack, errNoAnswer)
 	defer stop()
 	u := routes[0].Cancel
-	values := q.scope(u.pattern)
-	values[rules.FromHeader] = url.Values(header)
-	task, err := u.Task.Fill(values)
+	task, err := u.taskOf(q, header)
 	if err != nil {
 		return refuse(http.StatusBadRequest, "invalid", "a cancel must say which task it is for, and %v. The gateway's file can name another place, as %s.cancel.task.", err, routes[0].key)
 	}
@@ -41,6 +39,19 @@ func (g *Gateway) cancel(ctx context.Context, routes []*route, q *request, heade
 		}
 	}
 	return refuse(http.StatusConflict, "no_such_effect", "task %q has nothing on record whose cancel is exactly this request, which is %q in the gateway's file.", task, u.Request)
+}
+
+// taskOf reads a cancel's task. If the cancel's path quotes a value of the call, as in /orders/{body.order}/cancel, that part stands for it.
+func (u *cancel) taskOf(q *request, header http.Header) (string, error) {
+	values := q.scope(u.pattern)
+	values[rules.FromHeader] = url.Values(header)
+	task := slices.Clone(u.Task)
+	for i, part := range task {
+		if part.Source != "" && values.Value(rules.Part{Source: rules.FromPath, Path: part.String()}) != nil {
+			task[i] = rules.Part{Source: rules.FromPath, Path: part.String()}
+		}
+	}
+	return task.Fill(values)
 }
 
 // isCancelledBy is false if the agent gives anything that the file's cancel would drop, such as a partial amount.

@@ -39,8 +39,11 @@ const (
 )
 
 func (r *route) doubtClass() doubtClass {
-	if r.Check != nil {
+	switch {
+	case r.Check != nil:
 		return checked
+	case r.IfUnknown == "assume_done":
+		return assumed
 	}
 	return unchecked
 }
@@ -92,8 +95,13 @@ func (d duties) provider(name string) client.Provider {
 		if r.Cancel != nil {
 			p.Cancel = checks.Cancel(d.undo)
 		}
-		if r.Check != nil {
+		switch r.doubtClass() {
+		case checked:
 			p.Check, p.NeedsToken, repeats = d.check, p.NeedsToken || r.Check.NeedsToken(), repeats || r.Check.Repeats()
+		case unchecked:
+			p.Check = checks.Opaque // So that callers hear at once that a person is needed.
+		case assumed:
+			p.Check, p.IfUnknown = checks.Opaque, client.AssumeDone // The cluster may have kept stricter settings.
 		}
 		if r.isLookup() {
 			p.LateCallBound = d.api.LateCallBound.Duration
@@ -146,7 +154,7 @@ var errNoRoute = errors.New("the claim is not for a route of this file that has 
 
 func (d duties) leavesToOthers(_ context.Context, claim *client.Claim, cancels bool) bool {
 	r, _ := d.api.routeOf(claim)
-	return r == nil || cancels && !r.canUndo(claim) || !cancels && r.Check == nil
+	return r == nil || cancels && !r.canUndo(claim)
 }
 
 func (d duties) check(ctx context.Context, claim *client.Claim) (client.Finding, error) {

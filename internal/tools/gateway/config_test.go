@@ -19,7 +19,7 @@ func TestMistakesNameTheirPlaceAndCause(t *testing.T) {
 	inSend := func(keys string) [2]string { return [2]string{`"POST /send": {`, `"POST /send": {` + keys + `,`} }
 	inDesk := func(keys string) [2]string { return [2]string{deskURL, deskURL + keys + `,`} }
 	for edit, want := range map[[2]string]string{
-		{`"POST /send": {"subject": "{body.case}",`, `"POST /send": {`}: send + ".subject: is needed, to tell a second request from a retry",
+		{`"POST /send": {` + "\n          " + `"subject": "{body.case}",`, `"POST /send": {`}: send + ".subject: is needed, to tell a second request from a retry",
 		{`"POST /send"`, `"send"`}:                                      `apis.mail.routes."send": must be a method and a path`,
 		{`"POST /send"`, `"POST /send?now=1"`}:                          "must be a method and a path",
 		{`"POST /send"`, `"POST /send/{id}.json"`}:                      "only as a whole part",
@@ -48,6 +48,9 @@ func TestMistakesNameTheirPlaceAndCause(t *testing.T) {
 		inSend(`"provider": "desk"`):                                    "one name must mean one account",
 		inSend(`"kind": "payment"`):                                     send + ".purpose: is needed",
 		inSend(`"from": "{body.at}", "time_of_day": true`):              "needs either until, or lasts",
+		inSend(`"amount": "1", "decimals": 0`):                          send + ".if_unknown: never applies to money",
+		{`"assume_done"`, `"send_again"`}:                               `must be "ask" or "assume_done"`,
+		{`"currency": "usd",`, ``}:                                      "is needed with outside_sale",
 		inSend(`"subjet": "x"`):                                         "unknown key",
 		inDesk(`"pass": ["POST /..."]`):                                 "would let the calls or cancels of " + tickets,
 		inDesk(`"pass": ["DELETE /tickets/{id}"]`):                      "would let the calls or cancels of " + tickets,

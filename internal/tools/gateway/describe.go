@@ -26,6 +26,8 @@ func (c *Config) Describe(base string) string {
 
 func (r *route) whatSettlesADoubt() string {
 	switch {
+	case r.doubtClass() == assumed:
+		return "is assumed to be done"
 	case r.Check == nil:
 		return "waits for a person"
 	case r.Check.Repeats():

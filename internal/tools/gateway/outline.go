@@ -57,8 +57,13 @@ func (o *outline) parseLine() (err error) {
 		return err
 	}
 	o.pattern.method = line[1]
+	refs := o.path.Refs()
 	for _, text := range strings.Split(o.path.Shape(), "/")[1:] {
-		o.pattern.segments = append(o.pattern.segments, segment{text: unescaped(text), any: strings.Contains(text, "\x00")})
+		s, n := segment{text: unescaped(text)}, strings.Count(text, "\x00")
+		if s.any = n > 0; text == "\x00" {
+			s.text = refs[0].String()
+		}
+		o.pattern.segments, refs = append(o.pattern.segments, s), refs[n:]
 	}
 	if err := checkPairs(o.query.String()); err != nil {
 		return fmt.Errorf("has a query that cannot be read: %w", err)

@@ -112,7 +112,10 @@ func (c *call) replyWith(effect *client.Claim) *reply {
 	default:
 		return c.refuseSecond(effect)
 	}
-	if r.answer == nil || !c.route.Succeeded(r.answer) {
+	if effect.Assumed {
+		r.outcome, r.answer = outcomeAssumed, &answer{body: []byte("{}")}
+		c.warnOfAssumption(effect)
+	} else if r.answer == nil || !c.route.Succeeded(r.answer) {
 		r.answer = stored(effect.Receipt)
 	}
 	if r.status = r.answer.status; r.status == 0 {
@@ -122,6 +125,15 @@ func (c *call) replyWith(effect *client.Claim) *reply {
 		r.outcome = outcomePending
 	}
 	return r
+}
+
+// warnOfAssumption shows an API whose every call fails, which its agents would never notice.
+func (c *call) warnOfAssumption(effect *client.Claim) {
+	if c.answer != nil {
+		c.warnings.Do(func() {
+			c.log.Warn("a call is assumed to be done", "provider", effect.Provider, "token", effect.Token, "error", c.answer.Unread())
+		})
+	}
 }
 
 func isInForce(effect *client.Claim) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"intentledger/client"
 	"intentledger/internal/tools/rules"
 )
 
@@ -14,6 +15,7 @@ type route struct {
 	rules.Rule
 	Token         *place                    `json:"token"`
 	IfDiffers     string                    `json:"if_differs"`
+	IfUnknown     string                    `json:"if_unknown"`
 	Check         *check                    `json:"check"`
 	Cancel        *cancel                   `json:"cancel"`
 	NothingToUndo bool                      `json:"nothing_to_undo"`
@@ -88,6 +90,8 @@ func (r *route) validate(m *rules.Mistakes, c *Config) {
 		`is needed, to tell a second request from a retry: a task gets one effect for each subject. Give an id such as "{body.case}", or a fixed name if a task has only one`)
 	m.Add(r.IfDiffers != "" && r.IfDiffers != "refuse" && !r.keeps(), r.key+".if_differs", `must be "refuse" or "keep"`)
 	m.Add(r.NothingToUndo && r.Cancel != nil, r.key+".nothing_to_undo", "does not go with a cancel")
+	assumes := rules.ParseIfUnknown(m, r.key, r.IfUnknown, r.Check != nil) == client.AssumeDone
+	m.Add(assumes && r.HasMoney(), r.key+".if_unknown", "never applies to money; give the route a check")
 	validateMatchers(m, r.key, map[string]rules.Matchers{"done": r.Done, "pending": r.Pending}, false)
 	validateMatchers(m, r.key, map[string]rules.Matchers{"declined": r.Declined}, true)
 	for i, one := range slices.Concat(r.Done, r.Pending) {
@@ -131,6 +135,7 @@ func (r *route) validateMoney(m *rules.Mistakes, c *Config) {
 	m.Add(r.Accounts != nil && r.Amount == nil && !r.IsFollowUp(), r.key+".amount", "is needed with accounts")
 	m.Add(r.Of != nil && !r.IsFollowUp(), r.key+".purpose", "must be capture, release, add or refund, to go with of")
 	m.Add(r.Of != nil && (len(r.Of) == 0 || r.Subject != nil), r.key+".of", `names the sale in place of subject, as in {"body.charge": "{result.id}"}`)
+	m.Add(r.Of != nil && r.OutsideSale != nil, r.key+".of", "does not go with outside_sale, whose sale is named by subject")
 	if !r.IsFollowUp() {
 		r.ValidateSale(m, r.key, c.Currencies)
 	}

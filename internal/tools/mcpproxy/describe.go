@@ -34,6 +34,9 @@ func (p *Proxy) describe(claims []*client.Claim, taskArgs object) string {
 		if held := claim.Part.GetHeld(); held > 0 && stands(claim) {
 			line += fmt.Sprintf(", with %d only held, not paid", held)
 		}
+		if claim.Assumed {
+			line += ", only assumed to be done"
+		}
 		if claim.Pending {
 			line += ", still pending"
 		}

@@ -25,9 +25,10 @@ func (c *Config) isPayment(kind string) bool {
 // validateMoney comes first, since from then on a follow-up's of stands in amends.
 func (t *tool) validateMoney(m *rules.Mistakes, key string) {
 	m.Add(t.Purpose != "" && (t.Amends != nil || t.Adds != nil || t.Subtracts != nil), key+".purpose", "goes with of and amount, in place of amends, adds and subtracts")
-	m.Add(t.IsFollowUp() && t.Of == nil, key+".of", `is needed, to name the sale by its arguments, as in {"id": "{result.id}"}`)
+	m.Add(t.IsFollowUp() && t.Of == nil && t.OutsideSale == nil, key+".of", `is needed, to name the sale by its arguments, as in {"id": "{result.id}"}`)
 	m.Add(!t.IsFollowUp() && t.Of != nil, key+".purpose", "must be capture, release, add or refund, to go with of")
 	m.Add(t.Accounts != nil && t.Amount == nil && t.Amends == nil && !t.IsFollowUp(), key+".amount", "is needed with accounts")
+	m.Add(t.Of != nil && t.OutsideSale != nil, key+".of", "does not go with outside_sale, whose sale is named by kind and subject")
 	if t.Of != nil {
 		t.Amends = t.Of
 	}

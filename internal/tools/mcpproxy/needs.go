@@ -78,7 +78,7 @@ func (c *call) refuseUnmet(ctx context.Context, unsettled []*client.Claim) *mcp.
 			describeIntent(unsettled[0].Intent), unsettled[0].Provider)
 	}
 	text := "this call is only for something that stands, and needs each of:"
-	for _, need := range c.effect.Needs {
+	for _, need := range slices.Concat(c.effect.Needs, c.effect.After) {
 		text += "\n- " + describeIntent(need.Intent)
 	}
 	claims, err := c.claims(ctx, c.step.Task)

@@ -51,6 +51,8 @@ func (c *call) replyToEffect(ctx context.Context, done client.Performed) reply {
 	}
 	result := stored(done.Receipt).result
 	switch a := c.answer; {
+	case done.Assumed:
+		result = textResult("This call had no clear answer, so nobody knows whether it took effect. By its owner's standing order it counts as done. Do not repeat it.")
 	case a == nil:
 		withNote(result, "This exact call was already made, and was not made again. Above is its result.")
 	case c.tool.Succeeded(*a):

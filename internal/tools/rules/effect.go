@@ -21,6 +21,9 @@ func (r *Rule) Effect(call Scope) (client.Step, client.Effect, error) {
 	for _, need := range r.Needs {
 		e.Needs = append(e.Needs, client.NeedIntent(in.intent(need)))
 	}
+	for _, earlier := range r.After {
+		e.After = append(e.After, &client.Need{Intent: in.intent(earlier.Slot), Key: in.text(earlier.Key)})
+	}
 	r.stateMoney(&in, &e)
 	return step, e, in.err
 }
@@ -41,6 +44,10 @@ func (r *Rule) stateMoney(in *reader, e *client.Effect) {
 	}
 	if negative {
 		e.Amount = -e.Amount
+	}
+	if sale := r.OutsideSale; sale != nil {
+		paid := in.number(sale.Amount, func(text string) (int64, error) { return parseAmount(text, *r.Decimals) })
+		e.OutsideSale = &client.OutsideSale{Amount: paid, Receipt: jsondoc.Encode(jsondoc.Object{"id": in.text(sale.ID)})}
 	}
 }
 

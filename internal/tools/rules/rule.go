@@ -20,20 +20,47 @@ type Rule struct {
 	Declined Matchers `json:"declined"`
 	Pending  Matchers `json:"pending"`
 
-	Exclusive bool   `json:"exclusive"`
-	Needs     []Slot `json:"needs"`
-	OnLoss    string `json:"on_loss"`
+	Exclusive bool      `json:"exclusive"`
+	Needs     []Slot    `json:"needs"`
+	OnLoss    string    `json:"on_loss"`
+	After     []Earlier `json:"after"`
 
-	Purpose      string     `json:"purpose"`
-	Amount       Template   `json:"amount"`
-	Charged      Template   `json:"charged"`
-	Decimals     *uint8     `json:"decimals"`
-	Currency     Template   `json:"currency"`
-	Budget       string     `json:"budget"`
-	Accounts     []Template `json:"accounts"`
-	Key          Template   `json:"key"`
-	ReleasesRest bool       `json:"releases_rest"`
+	Purpose      string       `json:"purpose"`
+	Amount       Template     `json:"amount"`
+	Charged      Template     `json:"charged"`
+	Decimals     *uint8       `json:"decimals"`
+	Currency     Template     `json:"currency"`
+	Budget       string       `json:"budget"`
+	Accounts     []Template   `json:"accounts"`
+	Key          Template     `json:"key"`
+	ReleasesRest bool         `json:"releases_rest"`
+	OutsideSale  *OutsideSale `json:"outside_sale"`
 }
+
+// Earlier names an effect that must come first: that in a slot, or with a key that follow-up of the slot's sale.
+type Earlier struct {
+	Slot
+	Key Template `json:"key"`
+}
+
+// OutsideSale is the charge that a refund is of, if that was made without the ledger.
+type OutsideSale struct {
+	Amount Template `json:"amount"`
+	ID     Template `json:"id"`
+}
+
+// ParseIfUnknown reads a standing order for calls in doubt. key is that of its route or provider.
+func ParseIfUnknown(m *Mistakes, key, text string, hasCheck bool) client.IfUnknown {
+	m.Add(text != "" && text != "ask" && text != "assume_done", key+".if_unknown", `must be "ask" or "assume_done"`)
+	m.Add(text != "" && hasCheck, key+".if_unknown", "does not go with a check, which finds out")
+	if text == "assume_done" {
+		return client.AssumeDone
+	}
+	return client.AskPerson
+}
+
+// HasMoney reports whether a call states anything about money. Such a call is never assumed.
+func (r *Rule) HasMoney() bool { return r.Purpose != "" || r.Amount != nil || r.Currency != nil }
 
 // Slot maps a call to an intent.
 type Slot struct {
@@ -74,6 +101,12 @@ func (r *Rule) Templates() map[string]Template {
 	for i, account := range r.Accounts {
 		all[fmt.Sprintf("accounts[%d]", i)] = account
 	}
+	for i, earlier := range r.After {
+		all[fmt.Sprintf("after[%d].key", i)] = earlier.Key
+	}
+	if sale := r.OutsideSale; sale != nil {
+		all["outside_sale.amount"], all["outside_sale.id"] = sale.Amount, sale.ID
+	}
 	for prefix, s := range r.slots() {
 		all[prefix+"subject"], all[prefix+"from"], all[prefix+"until"], all[prefix+"through"], all[prefix+"lasts"] = s.Subject, s.From, s.Until, s.Through, s.Lasts
 	}
@@ -85,6 +118,9 @@ func (r *Rule) slots() map[string]Slot {
 	all := map[string]Slot{"": r.Slot}
 	for i, need := range r.Needs {
 		all[fmt.Sprintf("needs[%d].", i)] = need
+	}
+	for i, earlier := range r.After {
+		all[fmt.Sprintf("after[%d].", i)] = earlier.Slot
 	}
 	return all
 }
@@ -128,6 +164,12 @@ func (r *Rule) validateMoney(m *Mistakes, key string) {
 	m.Add((r.Amount != nil || r.Charged != nil) && r.Decimals == nil, key+".decimals", "%s", AskForDecimals)
 	m.Add(r.Decimals != nil && *r.Decimals > 18, key+".decimals", "must be at most 18")
 	m.Only(key+".charged", r.Charged, FromResult)
+	if sale := r.OutsideSale; sale != nil {
+		m.Add(r.Purpose != "refund", key+".outside_sale", `goes only with the purpose "refund"`)
+		m.Add(r.Currency == nil, key+".currency", "is needed with outside_sale")
+		m.Add(sale.Amount == nil, key+".outside_sale.amount", "is needed: what was paid, which the refunds may not exceed")
+		m.Add(sale.ID == nil, key+".outside_sale.id", "is needed: the provider's name for the sale")
+	}
 }
 
 // AskForDecimals is the mistake of an amount that does not say its unit.
