@@ -4,3 +4,8 @@
 
 With a relay on each of the workers' machines, does one cluster of 30 carry 80% of what ten of 3 do, and what limits it then? Does the fleet come within twice the floor?
 One machine cannot say: 30 nodes need 60 cores, and a packet on loopback costs a tenth of one between these machines. We use 30 machines of three cores, and 20 of eight for the workers and their relays.
+
+## The question for 300 nodes
+
+Does the relay remove the hop through a home, and the dials that never end? When 300 nodes are overloaded, does the queue now stand where a node can shed it?
+300 idle nodes take 15 of one machine's cores. We use 100 machines of seven cores, and 20 of six for the workers.
