@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -14,12 +13,8 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 )
 
-const (
-	// uplinkWait is how long an operation waits for some node to be up. Its worker is then told why none is.
-	uplinkWait = time.Second
-	// Once one leader has answered its part of a renewal, the others have stragglerWait. So a lost one delays few leases.
-	stragglerWait = 250 * time.Millisecond
-)
+// uplinkWait is how long a request waits for some node to be up. Its worker is then told why none is.
+const uplinkWait = time.Second
 
 // Uplink is a relay's connections to a cluster, for all its workers that have one key. Workers use a [Client].
 //
@@ -41,7 +36,7 @@ func (u *Uplink) Close() { u.client.Close() }
 
 // Reach returns nil once some node has accepted the key. The other methods need that to have happened once.
 func (u *Uplink) Reach(ctx context.Context) *Error {
-	_, _, failure := u.await(ctx, "")
+	_, failure := u.await(ctx)
 	return failure
 }
 
@@ -65,28 +60,40 @@ func (u *Uplink) Heed(seen Era) {
 	u.client.cluster.sawGeneration(&v1.GetRoutesResponse{Cluster: seen.Cluster, Generation: seen.Generation})
 }
 
-// Pass returns the result of op, which is an error if no node gave one.
-func (u *Uplink) Pass(ctx context.Context, op *v1.Op) *v1.Result {
-	if renewal := op.GetRenew(); renewal != nil {
-		return u.renew(ctx, renewal.Attempts)
+// Pass sends op, and returns at once. It calls answer exactly once, with an error if no node gave a result. That must not block.
+func (u *Uplink) Pass(op *v1.Op, answer func(*v1.Result)) (abandon func()) {
+	r, l, _ := u.client.cluster.await(ended, routeName(op), nil)
+	switch {
+	case l == nil:
+		go func() {
+			answer(failed(cmp.Or(u.Reach(u.client.open), errorf(connect.CodeUnavailable, "the relay has only now reached a node"))))
+		}()
+	case op.GetRenew() != nil:
+		renewAtLeaders(r.table, l, op.GetRenew().Attempts, answer)
+	default:
+		return l.pass(op, func(res *v1.Result) {
+			switch e := res.GetError(); {
+			case e == nil || e.Refusal.GetReason() != v1.Reason_REASON_UNSPECIFIED:
+				r.learn(l, res)
+			case connect.Code(e.Code) == connect.CodeUnavailable && l.inUse():
+				r.doubt(l.node)
+			}
+			answer(res)
+		})
 	}
-	r, l, failure := u.await(ctx, routeName(op))
-	if failure != nil {
-		return failed(failure)
-	}
-	res := sendOnce(ctx, l, op)
-	switch e := res.GetError(); {
-	case e == nil || e.Refusal.GetReason() != v1.Reason_REASON_UNSPECIFIED:
-		r.learn(l, res)
-	case connect.Code(e.Code) == connect.CodeUnavailable && l.inUse():
-		r.doubt(l.node)
-	}
-	return res
+	return func() {}
 }
+
+// ended is a context under which await does not wait.
+var ended = func() context.Context {
+	ctx, end := context.WithCancel(context.Background())
+	end()
+	return ctx
+}()
 
 // RoundTrip passes a request that is not part of a stream to a node that is up.
 func (u *Uplink) RoundTrip(req *http.Request) (*http.Response, error) {
-	_, l, failure := u.await(req.Context(), "")
+	l, failure := u.await(req.Context())
 	if failure != nil {
 		return nil, failure
 	}
@@ -99,84 +106,60 @@ func (u *Uplink) RoundTrip(req *http.Request) (*http.Response, error) {
 	return l.http.RoundTrip(req)
 }
 
-func (u *Uplink) await(ctx context.Context, name string) (*route, *link, *Error) {
-	c := u.client.cluster
-	if !slices.ContainsFunc(c.links(), (*link).inUse) { // Most operations need no timer.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, uplinkWait)
-		defer cancel()
-	}
-	r, l, err := c.await(ctx, name, nil)
+func (u *Uplink) await(ctx context.Context) (*link, *Error) {
+	ctx, cancel := context.WithTimeout(ctx, uplinkWait)
+	defer cancel()
+	_, l, err := u.client.cluster.await(ctx, "", nil)
 	if l != nil {
-		return r, l, nil
+		return l, nil
 	}
 	failure, _ := errors.AsType[*Error](err)
-	return nil, nil, cmp.Or(failure, errorf(connect.CodeUnavailable, "no node has answered the relay"))
+	return nil, cmp.Or(failure, errorf(connect.CodeUnavailable, "no node has answered the relay"))
 }
 
-func sendOnce(ctx context.Context, l *link, op *v1.Op) *v1.Result {
-	res, err := l.exchange(ctx, op, 0)
-	switch {
-	case err == nil:
-		return res
-	case ctx.Err() != nil:
-		return failed(errorf(connect.CodeCanceled, "the caller stopped waiting"))
-	}
-	return failed(errorf(connect.CodeUnavailable, "%v; a write may or may not have landed", err))
-}
-
-// renew sends each leader its part. The parts of different workers share packets but not requests, since one bad attempt fails its whole request.
-func (u *Uplink) renew(ctx context.Context, attempts []*v1.Attempt) *v1.Result {
-	_, home, failure := u.await(ctx, "")
-	if failure != nil {
-		return failed(failure)
-	}
-	routes, parts := u.client.cluster.table.Load(), map[*link][]*v1.Attempt{}
-	for _, a := range attempts {
-		l := cmp.Or(routes.find(a.GetTask()).pick(nil), home)
-		parts[l] = append(parts[l], a)
-	}
-	type answer struct {
-		from *link
-		*v1.Result
-	}
-	answers := make(chan answer, len(parts))
-	for l, part := range parts {
+// pass is exchange for a caller that does not wait. A small operation on a stream takes no goroutine,
+// since a relay that is short of CPU would have tens of thousands, and its renewals would wait behind them.
+func (l *link) pass(op *v1.Op, answer func(*v1.Result)) (abandon func()) {
+	s, isStream := l.carrier.(*stream)
+	if size := op.SizeVT(); !isStream || size > largeBytes {
+		ctx, cancel := context.WithCancel(context.Background())
 		go func() {
-			// A straggler still renews its leases, though nobody hears of it.
-			ctx, cancel := context.WithTimeout(u.client.open, renewTimeout)
 			defer cancel()
-			answers <- answer{l, sendOnce(ctx, l, &v1.Op{Request: &v1.Op_Renew{Renew: &v1.RenewRequest{Attempts: part}}})}
+			res, _ := l.exchange(ctx, op, 0)
+			if res == nil && ctx.Err() != nil {
+				res = abandoned()
+			}
+			answer(l.orLost(res))
 		}()
+		return cancel
 	}
-	whole := &v1.RenewResponse{}
-	var timeUp <-chan time.Time
-	for len(parts) > 0 {
-		select {
-		case a := <-answers:
-			if e := a.GetError(); e != nil && !mayPass(connect.Code(e.Code)) {
-				return a.Result
-			} else if e != nil {
-				whole.Unreached = append(whole.Unreached, parts[a.from]...)
-			}
-			for _, missed := range a.GetRenew().GetUnreached() {
-				routes.find(missed.Task).doubt(a.from.node)
-			}
-			whole.Fenced = append(whole.Fenced, a.GetRenew().GetFenced()...)
-			whole.Unreached = append(whole.Unreached, a.GetRenew().GetUnreached()...)
-			if delete(parts, a.from); timeUp == nil && len(parts) > 0 {
-				timeUp = time.After(stragglerWait)
-			}
-		case <-timeUp:
-			for _, part := range parts {
-				whole.Unreached = append(whole.Unreached, part...)
-			}
-			clear(parts)
+	l.ask()
+	sent, isCommit := time.Now(), op.GetCommit() != nil
+	c := &call{then: func(res *v1.Result) {
+		if l.owed.Add(-1); isCommit {
+			s.gatherer.noteCommit(sent)
+		}
+		answer(l.orLost(res))
+	}}
+	body, _ := op.MarshalVT() // It fails only for lack of room.
+	id, full := s.enqueue(c, body)
+	if full {
+		c.then(s.refuseAsFull())
+	}
+	return func() {
+		if s.abandon(id) {
+			c.then(abandoned())
 		}
 	}
-	return &v1.Result{Response: &v1.Result_Renew{Renew: whole}}
 }
 
-func mayPass(code connect.Code) bool {
-	return code == connect.CodeUnavailable || code == connect.CodeCanceled || code == connect.CodeDeadlineExceeded || code == connect.CodeResourceExhausted
+func abandoned() *v1.Result {
+	return failed(errorf(connect.CodeCanceled, "the caller stopped waiting"))
+}
+
+func (l *link) orLost(res *v1.Result) *v1.Result {
+	if res == nil {
+		return failed(errorf(connect.CodeUnavailable, "%v; a write may or may not have landed", l.lost()))
+	}
+	return res
 }

@@ -5,6 +5,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -38,6 +39,7 @@ type Relay struct {
 
 type uplink struct {
 	*client.Uplink
+	door   door
 	users  int // Under Relay.mu.
 	expiry *time.Timer
 }
@@ -74,7 +76,7 @@ func (r *Relay) Close() {
 
 // A caller is a request whose key some node has accepted.
 type caller struct {
-	*client.Uplink
+	*uplink
 	addr string // At which it reached the relay.
 }
 
@@ -95,7 +97,7 @@ func (r *Relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		refuse(w, req, connect.NewError(failure.Code, failure.Message))
 		return
 	}
-	ctx, cancel := context.WithCancelCause(context.WithValue(req.Context(), callerKey{}, caller{u.Uplink, req.Host}))
+	ctx, cancel := context.WithCancelCause(context.WithValue(req.Context(), callerKey{}, caller{u, req.Host}))
 	defer cancel(nil)
 	defer context.AfterFunc(r.open, func() { cancel(errStopping) })()
 	r.calls.ServeHTTP(w, req.WithContext(ctx))
@@ -112,7 +114,7 @@ func (r *Relay) join(key string) (*uplink, error) {
 		if err != nil {
 			return nil, err
 		}
-		u = &uplink{Uplink: opened}
+		u = &uplink{Uplink: opened, door: door{slowAfter: cmp.Or(o.Silence, defaultSlowAfter)}}
 		u.expiry = time.AfterFunc(keptFor, func() { r.closeIfUnused(key, u) })
 		r.uplinks[key] = u
 	}

@@ -6,9 +6,12 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -22,8 +25,8 @@ import (
 // These are a node's limits and promises; see docs/api.md.
 const (
 	maxMessageBytes = 12 << 20
-	// A worker may have maxHeldBytes of operations and unread results. Each operation counts opBytes more, for its goroutine.
-	maxHeldBytes, opBytes = 256 << 20, 8 << 10
+	// A worker may have maxHeldBytes of operations and unread results. Each operation counts opBytes more.
+	maxHeldBytes, opBytes = 64 << 20, 1 << 10
 	readWithin            = 10 * time.Second
 	keepAliveEvery        = 70 * time.Millisecond
 	// A stream that is owed only slow results is told to expect silence for so long.
@@ -39,27 +42,31 @@ var (
 	errIDInUse  = &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message: "id: an outstanding operation of this stream has it"}
 )
 
-// A stream is one worker's. Each of its operations has a goroutine, and gets exactly one result while the stream lasts.
+// A stream is one worker's. Each of its operations gets exactly one result while the stream lasts.
 type stream struct {
-	uplink *client.Uplink
+	uplink *uplink
 	era    client.Era // A worker learns of another only by dialling again, so the stream ends with it.
 	conn   net.Conn
 	end    context.CancelCauseFunc
+	beat   beat // The reader's own.
+
+	allowsQuiet atomic.Bool
 
 	mu          sync.Mutex
-	outstanding map[uint64]operation
+	outstanding map[uint64]*operation
 	held        int
-	allowsQuiet bool
 	keepAlive   *time.Timer
 	keepAliveAt time.Time // Zero while nothing is owed.
-	beat        beat
 	outbox      outbox
 }
 
 type operation struct {
-	abandon context.CancelFunc
-	bytes   int
-	waits   bool // It may be parked.
+	id        uint64
+	bytes     int
+	arrivedAt time.Time
+	abandon   func() // The reader's own. It is nil for a renewal that waits for the beat.
+
+	waits, opens, renews bool // It may be parked; it opens work; it is a Renew.
 }
 
 func serveStream(w http.ResponseWriter, req *http.Request) {
@@ -71,8 +78,11 @@ func serveStream(w http.ResponseWriter, req *http.Request) {
 	conn, early := upgrade.Take()
 	defer conn.Close()
 	ctx, end := context.WithCancelCause(req.Context())
-	uplink := callerOf(ctx).Uplink
-	s := &stream{uplink: uplink, era: uplink.Era(), conn: conn, end: end, outstanding: map[uint64]operation{}, beat: beat{renewedAt: time.Now()}}
+	s := &stream{uplink: callerOf(ctx).uplink, conn: conn, end: end, beat: beat{renewedAt: time.Now()}, outstanding: map[uint64]*operation{}}
+	s.era, s.outbox.filled = s.uplink.Era(), make(chan struct{}, 1)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(s.write)
 	s.keepAlive = time.AfterFunc(time.Hour, s.sendKeepAlive)
 	context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })
 
@@ -122,64 +132,75 @@ func (s *stream) read(in *bufio.Reader) error {
 }
 
 func (s *stream) submit(message *v1.ExchangeRequest) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	if message.AllowsQuiet {
+		s.allowsQuiet.Store(true)
+	}
+	now := time.Now()
 	for _, op := range message.Ops {
-		if refused := s.start(op); refused != nil {
-			s.send(&v1.ExchangeResponse{Results: []*v1.Result{{Id: op.Id, Response: &v1.Result_Error{Error: refused}}}})
+		o := &operation{id: op.Id, bytes: opBytes + op.SizeVT(), arrivedAt: now, waits: op.WaitMs() > 0, opens: opensWork(op), renews: op.GetRenew() != nil}
+		if !s.admit(o, s.uplink.door.admit(op, now)) {
+			continue
+		}
+		op.Id = 0
+		answer := func(res *v1.Result) { s.answer(o, res) }
+		if delay := s.beat.delay(op, now); delay > 0 {
+			time.AfterFunc(delay, func() { s.uplink.Pass(op, answer) })
+		} else {
+			o.abandon = s.uplink.Pass(op, answer)
 		}
 	}
 	for _, id := range message.Abandon {
-		if o, ok := s.outstanding[id]; ok {
+		s.mu.Lock()
+		o := s.outstanding[id]
+		s.mu.Unlock()
+		if o != nil && o.abandon != nil {
 			o.abandon()
 		}
 	}
-	s.allowsQuiet = s.allowsQuiet || message.AllowsQuiet
-	if len(message.Ops) > 0 && (s.keepAliveAt.IsZero() || time.Until(s.keepAliveAt) > keepAliveEvery) {
-		s.planKeepAlive(keepAliveEvery)
-	}
 }
 
-// start needs s.mu.
-func (s *stream) start(op *v1.Op) (refused *v1.Error) {
-	id, size := op.Id, opBytes+op.SizeVT()
-	if _, inUse := s.outstanding[id]; inUse {
-		return errIDInUse
+// admit makes an operation outstanding, or else sends its refusal.
+func (s *stream) admit(o *operation, refusal *v1.Error) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch held := s.held + s.outbox.unread(); {
+	case s.outstanding[o.id] != nil:
+		refusal = errIDInUse
+	case held > 2*maxHeldBytes, held > maxHeldBytes && !o.renews:
+		refusal = errNoRoom
 	}
-	if limit := maxHeldBytes; s.held+s.outbox.unread() > limit && (op.GetRenew() == nil || s.held+s.outbox.unread() > 2*limit) {
-		return errNoRoom
+	if refusal != nil {
+		s.outbox.put(&v1.ExchangeResponse{Results: []*v1.Result{{Id: o.id, Response: &v1.Result_Error{Error: refusal}}}, QuietMs: s.expectQuiet()})
+		return false
 	}
-	ctx, abandon := context.WithCancel(context.Background())
-	s.outstanding[id], s.held = operation{abandon, size, op.WaitMs() > 0}, s.held+size
-	delay := s.beat.delay(op, time.Now())
-	go func() {
-		defer abandon()
-		time.Sleep(delay)
-		op.Id = 0
-		res := s.uplink.Pass(ctx, op)
-		res.Id, res.ServedBy = id, 0
-		s.answer(res)
-	}()
-	return nil
+	s.outstanding[o.id], s.held = o, s.held+o.bytes
+	if s.keepAliveAt.IsZero() || s.keepAliveAt.Sub(o.arrivedAt) > keepAliveEvery {
+		s.planKeepAlive(time.Until(o.arrivedAt.Add(keepAliveEvery)))
+	}
+	return true
 }
 
-func (s *stream) answer(res *v1.Result) {
+func (s *stream) answer(o *operation, res *v1.Result) {
 	if s.uplink.Era() != s.era {
 		s.end(errOtherEra)
 		return
 	}
+	if connect.Code(res.GetError().GetCode()) != connect.CodeUnavailable { // An outage is no congestion.
+		s.uplink.door.answered(o, time.Now())
+	}
+	res.Id, res.ServedBy = o.id, 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.held -= s.outstanding[res.Id].bytes
-	delete(s.outstanding, res.Id)
-	s.send(&v1.ExchangeResponse{Results: []*v1.Result{res}, QuietMs: s.expectQuiet()})
+	s.held -= o.bytes
+	delete(s.outstanding, o.id)
+	s.outbox.put(&v1.ExchangeResponse{Results: []*v1.Result{res}, QuietMs: s.expectQuiet()})
 }
 
 func (s *stream) sendKeepAlive() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.outstanding) > 0 {
-		s.send(&v1.ExchangeResponse{QuietMs: s.expectQuiet()})
+	if len(s.outstanding) > 0 && !s.outbox.closed {
+		s.outbox.put(&v1.ExchangeResponse{QuietMs: s.expectQuiet()})
 	}
 }
 
@@ -188,7 +209,7 @@ func (s *stream) expectQuiet() (ms uint32) {
 	switch {
 	case len(s.outstanding) == 0:
 		s.keepAliveAt = time.Time{}
-	case s.allowsQuiet:
+	case s.allowsQuiet.Load():
 		s.planKeepAlive(keepAliveEvery + quietFor)
 		return uint32(quietFor.Milliseconds())
 	default:
@@ -205,17 +226,13 @@ func (s *stream) planKeepAlive(after time.Duration) {
 // close lets the operations that cannot be parked go on. A worker that dies just after it has sent a Mark or a Commit still wants that to land.
 func (s *stream) close(last []byte) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.keepAlive.Stop()
-	for _, o := range s.outstanding {
+	s.outbox.close(last)
+	left := slices.Collect(maps.Values(s.outstanding))
+	s.mu.Unlock()
+	for _, o := range left {
 		if o.waits {
 			o.abandon()
-		} else {
-			time.AfterFunc(readWithin, o.abandon)
 		}
-	}
-	if !s.outbox.closed {
-		s.outbox.queued, s.outbox.closed = append(s.outbox.queued, last...), true
-		s.flush()
 	}
 }

@@ -1,0 +1,116 @@
+package relay
+
+import (
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/time/rate"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/waitlist"
+)
+
+// A node sheds new work when its own queue is long. It cannot see one in the workers' machine or in the network. There
+// attempts would outlast their first lease, and their renewals would make the queue longer. So a relay sheds too. See journal/relay.md.
+const (
+	// An answer is slow after the limit on silence, which its user raises for a long way.
+	defaultSlowAfter = 300 * time.Millisecond
+	judgeEvery       = 250 * time.Millisecond
+	// The way is congested once most answers have been slow in so many periods in a row. A failover is over sooner.
+	slowPeriods = 2
+	// With fewer operations on their way, on average, it is not this relay's load that makes them slow.
+	leastUnderWay = 512
+	// New work is then let in at a share of the rate at which it gets through. That rises again in each period that is not slow.
+	shareInCongestion, risePerPeriod = 0.9, 1.05
+	leastPerS                        = 100
+	// It may come in bursts of this part of a second's worth.
+	burstsPerS = 20
+
+	leastRetryAfter, mostRetryAfter = 50 * time.Millisecond, 30 * time.Second
+)
+
+// A door lets in the new work of one uplink's workers. It refuses nothing that continues or ends an attempt.
+type door struct {
+	slowAfter time.Duration
+
+	mu                    sync.Mutex
+	judgedAt              time.Time
+	quick, slow           int           // Answers in this period to operations that cannot be parked.
+	waited                time.Duration // For those, in all.
+	opened, shed, slowRun int
+	limiter               *rate.Limiter // Nil while the door is wide open.
+	closedAt              time.Time
+	back                  waitlist.List
+}
+
+func opensWork(op *v1.Op) bool { return op.GetBegin() != nil || op.GetSetTask() != nil }
+
+// admit returns nil, or the refusal that a node would give.
+func (d *door) admit(op *v1.Op, now time.Time) *v1.Error {
+	if !opensWork(op) {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.judge(now); d.limiter == nil || d.limiter.AllowN(now, 1) {
+		return nil
+	}
+	d.shed++
+	// They are asked back at twice the rate of the door, so that some are always at hand.
+	gap := time.Duration(float64(time.Second) / (2 * float64(d.limiter.Limit())))
+	retryAfter := leastRetryAfter + d.back.Join(now.Sub(d.closedAt), gap, mostRetryAfter-leastRetryAfter)
+	return &v1.Error{
+		Code: uint32(connect.CodeResourceExhausted), Message: "the relay's machine or its network is overloaded, so it begins fewer attempts for now",
+		Refusal: &v1.Refusal{RetryAfterMs: uint32(retryAfter.Milliseconds())},
+	}
+}
+
+// answered notes a result from a node.
+func (d *door) answered(o *operation, now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.judge(now); o.opens {
+		d.opened++
+	}
+	if o.waits || o.renews {
+		return
+	}
+	took := now.Sub(o.arrivedAt)
+	if d.waited += took; took > d.slowAfter {
+		d.slow++
+	} else {
+		d.quick++
+	}
+}
+
+// judge needs d.mu, and ends the period if that is due.
+func (d *door) judge(now time.Time) {
+	period := now.Sub(d.judgedAt)
+	if period < judgeEvery {
+		return
+	}
+	if d.slowRun++; d.slow <= d.quick || d.waited < leastUnderWay*period {
+		d.slowRun = 0
+	}
+	openedPerS := float64(d.opened) / period.Seconds()
+	switch {
+	case d.slowRun >= slowPeriods:
+		d.limit(now, shareInCongestion*openedPerS)
+	case d.limiter == nil:
+	case d.shed == 0 && openedPerS < float64(d.limiter.Limit())/2:
+		d.limiter = nil
+	default:
+		d.limit(now, risePerPeriod*float64(d.limiter.Limit()))
+	}
+	d.judgedAt, d.quick, d.slow, d.waited, d.opened, d.shed = now, 0, 0, 0, 0, 0
+}
+
+func (d *door) limit(now time.Time, perS float64) {
+	if d.limiter == nil {
+		d.limiter, d.closedAt, d.back = rate.NewLimiter(0, 0), now, waitlist.List{}
+	}
+	perS = max(perS, leastPerS)
+	d.limiter.SetLimitAt(now, rate.Limit(perS))
+	d.limiter.SetBurstAt(now, int(perS/burstsPerS))
+}
