@@ -1,0 +1,133 @@
+"""Runs agents that retry, reword and race against three gateways, which are killed and paused too."""
+
+import http.client
+import itertools
+import json
+import os
+import random
+import signal
+import threading
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import check
+from shop import Shop
+
+SECURED, FLAGS, PARTITIONS = True, [], 12
+CONFIG = Path(__file__).with_name("apis.json")
+ROUTES = "/payouts", "/tickets", "/pulls", "/visits", "/mails"  # A mail in doubt holds up its task, so it comes last.
+judge, show = check.main, check.show
+
+
+def options(parser):
+    parser.add_argument("--agents", type=int, default=40)
+
+
+class Gateways:
+    def __init__(self, cluster, ports, note):
+        self.cluster, self.note, self.over = cluster, note, threading.Event()
+        self.processes = {port: self.start(port) for port in ports}
+
+    def start(self, port):
+        secrets = ["--ca", self.cluster.certs / "ca.crt"] if self.cluster.certs else []
+        flags = ["--config", CONFIG, "--listen", f"127.0.0.1:{port}", "--addr", ",".join(self.cluster.addrs), *secrets]
+        return self.cluster.spawn([self.cluster.binary, "gateway", *flags])
+
+    def harass(self):
+        """A pause outlasts a lease, and stays within the shop's late-call bound."""
+        while not self.over.wait(random.uniform(1, 5)):
+            port, process = random.choice(list(self.processes.items()))
+            number = random.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
+            self.note(k="gateway", signal=number.name, exited=process.poll())
+            process.send_signal(number)
+            if number == signal.SIGSTOP:
+                time.sleep(random.uniform(1, 8))
+                process.send_signal(signal.SIGCONT)
+            else:
+                process.wait()
+                self.processes[port] = self.start(port)
+
+    def send(self, job, verb, path, body=None, last=False):
+        """One request at any gateway. It returns the outcome and the answer's body."""
+        attempt, outcome, status, answer = uuid.uuid4().hex, "broken", 0, None
+        self.note(k="sent", attempt=attempt, job=job, verb=verb, route=path, body=body, last=last)
+        connection = http.client.HTTPConnection("127.0.0.1", random.choice(list(self.processes)))
+        connection.timeout = 30 if last or random.random() < 0.95 else random.uniform(0.01, 0.3)
+        try:
+            headers = {"X-Job": job, "X-Try": attempt, "Content-Type": "application/json"}
+            connection.request(verb, "/shop" + path, body and json.dumps(body), headers)
+            response = connection.getresponse()
+            answer = json.loads(response.read() or "null")
+            outcome, status = response.getheader("Intentledger-Outcome"), response.status
+        except (OSError, http.client.HTTPException):
+            pass
+        connection.close()
+        self.note(k="answer", attempt=attempt, outcome=outcome, status=status, answer=answer)
+        return outcome, status, answer
+
+    def insist(self, *request, tries=3, **how):
+        for _ in range(tries):
+            outcome, status, answer = self.send(*request, **how)
+            if outcome not in ("broken", "unknown") and status < 500:
+                break
+            time.sleep(random.uniform(0, 0.5))
+        return outcome, answer
+
+
+def work(gateways, job, dice, last=False):
+    """One delivery of a job. It may word each request anew."""
+    fixed = random.Random(job)
+    for route in ROUTES:
+        body = dict(subject="case", text=0 if last else dice.choice([0, 0, 0, 1]), branch=job + route)
+        if route == "/visits":  # Neighbouring jobs want the same fitter.
+            body |= dict(subject=f"fitter-{int(job.split('-')[1]) // 4}", day=f"2031-05-0{fixed.randint(1, 2)}")
+        outcome, answer = gateways.insist(job, "POST", route, body, last=last, tries=8 if last else 3)
+        if route == "/visits" and outcome in ("done", "repeated") and not last and dice.random() < 0.2:
+            gateways.insist(job, "DELETE", f"/visits/{answer['id']}")
+
+
+def record(cluster, faults, args, folder):
+    with open(folder / "record.jsonl", "w") as out:
+        lock, numbers, jobs = threading.Lock(), itertools.count(), []
+
+        def note(**event):
+            with lock:
+                if not out.closed:
+                    print(json.dumps(event | {"t": time.monotonic()}), file=out)
+
+        shop = Shop(cluster.base + 49, note)
+        threading.Thread(target=shop.serve_forever, daemon=True).start()
+        os.environ["SHOP"] = f"http://127.0.0.1:{cluster.base + 49}"
+        if cluster.certs:
+            os.environ["INTENTLEDGER_KEY"] = cluster.key
+        gateways = Gateways(cluster, [int(cluster.addr(15 - n).split(":")[1]) for n in range(3)], note)
+
+        def agent(number):
+            dice = random.Random(f"{args.seed}.{number}")
+            while not gateways.over.is_set():
+                if not jobs or dice.random() < 0.4:
+                    jobs.append(f"job-{next(numbers)}")
+                work(gateways, dice.choice(jobs[-dice.choice([1, 5, 60]) :]), dice)
+
+        faults.note = note
+        with ThreadPoolExecutor(args.agents + 1) as pool:
+            running = [pool.submit(gateways.harass), *(pool.submit(agent, n) for n in range(args.agents))]
+            try:
+                faults.play(args.seconds)
+            finally:
+                gateways.over.set()
+            for thread in running:
+                thread.result()
+        shop.fails = False
+        faults.finish()
+        time.sleep(20)  # The shop's late-call bound
+        waiting, cursor, api = [], None, cluster.api()
+        while (page := api.call("Review/ListWaiting", cursor=cursor)) is not None:
+            waiting += [one.claim.task for one in page.claims]
+            if not (cursor := page.next_cursor):
+                break
+        note(k="listed", jobs=waiting)
+        with ThreadPoolExecutor(args.agents) as pool:
+            list(pool.map(lambda job: work(gateways, job, random, last=True), set(jobs) - set(waiting)))
