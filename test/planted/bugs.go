@@ -152,7 +152,7 @@ var bugs = append([]bug{
 		{"chores/duty.go", "return d.since + d.link.bound", "return d.since + d.link.bound/2"},
 	}},
 	{"finishing with a claim in doubt", []edit{
-		{"ledger/attempt.go", "return s.pending == 0 && t.owesNothing(s)", "return t.owesNothing(s)"},
+		{"ledger/attempt.go", "return s.pending == 0 && len(t.stillOwed(s)) == 0", "return len(t.stillOwed(s)) == 0"},
 	}},
 	{"no gate", []edit{
 		{"ledger/claim.go", "return gate.Shut()", "_, _ = resolved, ownResolved\nreturn false"},
