@@ -24,6 +24,8 @@ const (
 	// A node's kernel accepts a connection however busy the node is. So while no node is up, a dial
 	// that has not got that far holds up the next only for connectTurn, which doubles likewise.
 	connectTurn = 10 * time.Millisecond
+	// With TLS the first dial waits this long for the client's first use, which decides whether its hello says that it can wait.
+	firstDialWithin = 100 * time.Millisecond
 )
 
 var (
@@ -46,6 +48,9 @@ const (
 // keepConnected starts all dials, and closes the links that are no longer used.
 func (c *cluster) keepConnected() {
 	timer, sweeps := time.NewTimer(0), time.NewTicker(sweepPeriod)
+	if c.dialer.tls != nil {
+		timer.Reset(firstDialWithin)
+	}
 	defer timer.Stop()
 	defer sweeps.Stop()
 	for ; ; timer.Reset(c.dialNext()) {

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"time"
 
 	"intentledger/client"
 	"intentledger/internal/common/duplex"
@@ -26,14 +27,17 @@ func TestOnlyConnectSaysThatItsHandshakeCanWait(t *testing.T) {
 		}}
 		door.StartTLS()
 		t.Cleanup(door.Close)
+		began := time.Now()
 		c := connectTo(t, client.Options{Addrs: []string{door.Listener.Addr().String()}, TLS: door.Client().Transport.(*http.Transport).TLSClientConfig})
+		time.Sleep(time.Millisecond) // A dial that began with the client would be under way by now.
+		inTime := time.Since(began) < 50*time.Millisecond
 		if connects {
 			go func() { _ = c.Connect(t.Context()) }()
 		} else {
 			go func() { _, _ = c.GetTask(t.Context(), "trip") }()
 		}
-		said := false
-		for range 5 { // The first dials may precede the call.
+		said := <-unhurried
+		for i := 0; i < 4 && (!inTime || time.Since(began) >= 100*time.Millisecond); i++ { // On a busy machine the first dials may precede the call.
 			said = <-unhurried || said
 		}
 		c.Close()
