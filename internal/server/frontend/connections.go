@@ -21,6 +21,7 @@ type connections struct {
 	limit int64
 	full  *v1.Error
 
+	unhurried         *lobby
 	handshakes        turns
 	betweenHandshakes socket.Breather // For whoever has the turn.
 
@@ -38,7 +39,7 @@ type connection struct {
 }
 
 func newConnections(limit int64) *connections {
-	return &connections{limit: limit, full: budget.LimitError("node", limit, "connections")}
+	return &connections{limit: limit, unhurried: newLobby(), full: budget.LimitError("node", limit, "connections")}
 }
 
 // add returns nil if the limit is reached and every connection is busy.

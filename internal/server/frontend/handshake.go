@@ -28,18 +28,11 @@ const longLine = time.Second
 // longestTurnWait is how long a client waits after a reset.
 const longestTurnWait = 12 * time.Second
 
-// A client that has no work yet may say so in its hello. A node that serves a crowd lets only unhurriedPerS of
-// those into the line, and delays none by more than unhurriedWithin. A thousand new workers would otherwise take
-// a whole core for a third of a second, in which each request would wait 30 ms. See journal/two-cores.md.
-const unhurriedPerS, unhurriedWithin = 300, 2 * time.Second
-
 // turns is the line of handshakes.
 type turns struct {
 	mu    sync.Mutex
 	taken bool
 	line  []turnWaiter // The oldest first.
-
-	unhurriedAt time.Time // When the next client that has no work may join the line.
 }
 
 type turnWaiter struct {
@@ -94,12 +87,13 @@ func (t *turns) pass(now time.Time) {
 
 // takeHandshakeTurn is the TLS configuration's GetConfigForClient. It changes no setting for a client.
 func (s *Server) takeHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	time.Sleep(s.handshakeDelay(hello, time.Now()))
-	cs := s.connections
+	cs, c := s.connections, hello.Conn.(*connection)
+	if s.canWait(hello) && !cs.unhurried.wait(c.HungUp) {
+		return nil, errGaveUp
+	}
 	if !cs.handshakes.take() {
 		return nil, errNoTurn
 	}
-	c := hello.Conn.(*connection)
 	c.hasTurn.Store(true)
 	if c.HungUp() { // It has probably been answered by another node meanwhile.
 		return nil, errGaveUp
@@ -113,19 +107,8 @@ func (s *Server) takeHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, err
 	return nil, nil
 }
 
-func (s *Server) handshakeDelay(hello *tls.ClientHelloInfo, now time.Time) time.Duration {
-	if !slices.Contains(hello.SupportedProtos, duplex.Unhurried) || !s.supervisor.servesCrowd.Load() {
-		return 0
-	}
-	t := &s.connections.handshakes
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	delay := max(t.unhurriedAt.Sub(now), 0)
-	if delay > unhurriedWithin {
-		return 0 // It would give up, and dial again.
-	}
-	t.unhurriedAt = now.Add(delay + time.Second/unhurriedPerS)
-	return delay
+func (s *Server) canWait(hello *tls.ClientHelloInfo) bool {
+	return slices.Contains(hello.SupportedProtos, duplex.Unhurried) && s.supervisor.servesCrowd.Load()
 }
 
 func (c *connection) endHandshakeTurn() {

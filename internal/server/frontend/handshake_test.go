@@ -44,25 +44,12 @@ func TestHandshakesGoInOrderUntilTheLineIsLong(t *testing.T) {
 }
 
 func TestOnlyClientsWithNoWorkAreSpreadOutAndOnlyInACrowd(t *testing.T) {
-	s, now := &Server{connections: newConnections(1)}, time.Now()
+	s := &Server{}
 	hurried, unhurried := &tls.ClientHelloInfo{}, &tls.ClientHelloInfo{SupportedProtos: []string{"http/1.1", duplex.Unhurried}}
-	longestOf := func(count int, hello *tls.ClientHelloInfo) (longest time.Duration) {
-		for range count {
-			longest = max(longest, s.handshakeDelay(hello, now))
-		}
-		return longest
+	if s.canWait(unhurried) {
+		t.Error("an idle node delays a client")
 	}
-	if d := longestOf(1000, unhurried); d != 0 {
-		t.Errorf("an idle node delays a client by %v", d)
-	}
-	s.supervisor.servesCrowd.Store(true)
-	if d := longestOf(1+unhurriedPerS, unhurried); d.Round(time.Millisecond) != time.Second {
-		t.Errorf("a second's worth of clients are spread over %v", d)
-	}
-	if d := longestOf(1000, hurried); d != 0 {
-		t.Errorf("a client that has work is delayed by %v", d)
-	}
-	if d := longestOf(10_000, unhurried); d > unhurriedWithin {
-		t.Errorf("one of very many is delayed by %v", d)
+	if s.supervisor.servesCrowd.Store(true); !s.canWait(unhurried) || s.canWait(hurried) {
+		t.Error("a busy node does not delay just the clients that have no work")
 	}
 }
