@@ -21,9 +21,13 @@ const (
 	slowPeriods = 2
 	// With fewer operations on their way, on average, it is not this relay's load that makes them slow.
 	leastUnderWay = 512
-	// New work is then let in at a share of the rate at which it gets through. That rises again in each period that is not slow.
-	shareInCongestion, risePerPeriod = 0.9, 1.05
-	leastPerS                        = 100
+	// New work is then let in at a share of the rate at which it gets through, a smaller one if the queue is long.
+	leastShare, mostShare = 0.5, 0.9
+	// That rate is remembered, and fades by this in each slow period. The door itself lowers what is seen of it.
+	fullFades = 0.9
+	// The limit rises in each other period, and ends after a calm. A starved relay has periods with no answers, which show nothing.
+	risePerPeriod, calmAfter = 1.05, 5 * time.Second
+	leastPerS                = 100
 	// It may come in bursts of this part of a second's worth.
 	burstsPerS = 20
 
@@ -40,6 +44,8 @@ type door struct {
 	waited                time.Duration // For those, in all.
 	opened, shed, slowRun int
 	limiter               *rate.Limiter // Nil while the door is wide open.
+	fullPerS              float64
+	troubledAt            time.Time
 	closedAt              time.Time
 	back                  waitlist.List
 }
@@ -90,18 +96,23 @@ func (d *door) judge(now time.Time) {
 	if period < judgeEvery {
 		return
 	}
-	if d.slowRun++; d.slow <= d.quick || d.waited < leastUnderWay*period {
+	openedPerS, congested := float64(d.opened)/period.Seconds(), d.slow > d.quick && d.waited >= leastUnderWay*period
+	if d.slowRun++; !congested {
 		d.slowRun = 0
 	}
-	openedPerS := float64(d.opened) / period.Seconds()
+	if congested || d.shed > 0 {
+		d.troubledAt = now
+	}
 	switch {
-	case d.slowRun >= slowPeriods:
-		d.limit(now, shareInCongestion*openedPerS)
+	case congested && (d.slowRun >= slowPeriods || d.limiter != nil):
+		usual := d.waited / time.Duration(d.slow+d.quick)
+		d.fullPerS = max(openedPerS, fullFades*d.fullPerS)
+		d.limit(now, d.fullPerS*min(max(d.slowAfter.Seconds()/usual.Seconds(), leastShare), mostShare))
 	case d.limiter == nil:
-	case d.shed == 0 && openedPerS < float64(d.limiter.Limit())/2:
-		d.limiter = nil
-	default:
-		d.limit(now, risePerPeriod*float64(d.limiter.Limit()))
+	case now.Sub(d.troubledAt) > calmAfter:
+		d.limiter, d.fullPerS = nil, 0
+	case d.slow+d.quick > 0:
+		d.limit(now, min(risePerPeriod*float64(d.limiter.Limit()), max(2*openedPerS, float64(d.limiter.Limit()))))
 	}
 	d.judgedAt, d.quick, d.slow, d.waited, d.opened, d.shed = now, 0, 0, 0, 0, 0
 }

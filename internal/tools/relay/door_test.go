@@ -93,3 +93,15 @@ func TestADistantClusterIsNoCongestion(t *testing.T) {
 		}
 	}
 }
+
+// A relay that is short of CPU reads its workers and its nodes by turns.
+func TestAPauseInTheAnswersDoesNotOpenTheDoor(t *testing.T) {
+	w := newWay()
+	w.run(5*time.Second, 10, 20)
+	clear(w.returns)
+	w.run(600*time.Millisecond, 0, 0)
+	before := w.queue.Len()
+	if w.run(time.Millisecond, 5000, 0); w.queue.Len()-before > 500 {
+		t.Errorf("%d of a rush of 5,000 were let in", w.queue.Len()-before)
+	}
+}
