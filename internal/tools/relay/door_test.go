@@ -99,7 +99,10 @@ func TestAPauseInTheAnswersDoesNotOpenTheDoor(t *testing.T) {
 	w := newWay()
 	w.run(5*time.Second, 10, 20)
 	clear(w.returns)
-	w.run(600*time.Millisecond, 0, 0)
+	for range 2 {
+		w.run(300*time.Millisecond, 0, 0)
+		w.run(time.Millisecond, 0, 1)
+	}
 	before := w.queue.Len()
 	if w.run(time.Millisecond, 5000, 0); w.queue.Len()-before > 500 {
 		t.Errorf("%d of a rush of 5,000 were let in", w.queue.Len()-before)
