@@ -32,6 +32,7 @@ func trials(mostSeeds uint64) []trial {
 		{rareWitnessBugs, witnessScenes.catch},
 		{bugs, seeds{1, mostSeeds}.catch},
 		{accountBugs, seeds{firstSeedWithStays, mostSeeds}.catch},
+		{plainBugs, seeds{firstSeedWithComplaints, mostSeeds}.catch},
 		{standbyBugs, seeds{firstSeedWithStandby, mostSeeds}.catch},
 		{witnessBugs, seeds{firstSeedWithWitnesses, mostSeeds}.catch},
 		{rareReadBugs, seeds{firstSeedWithLateAnswers, mostSeeds}.catch},

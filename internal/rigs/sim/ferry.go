@@ -45,10 +45,13 @@ func (a *actor) runFerry(passengers int, downFor time.Duration) *ferry {
 	return f
 }
 
-func (f *ferry) work(a *actor) {
+func (f *ferry) work(a *actor) { f.check(a, ferryName, a.doInCrowd) }
+
+// check answers the chores of a fencing provider whose calls are the berths.
+func (f *ferry) check(a *actor, provider string, ask func(any) *v1.Result) {
 	for !a.closed {
 		settle := &v1.SettleRequest{}
-		for _, chore := range a.doInCrowd(&v1.PollChoresRequest{Provider: ferryName, WaitMs: 1500}).GetPollChores().GetChores() {
+		for _, chore := range ask(&v1.PollChoresRequest{Provider: provider, WaitMs: 1500}).GetPollChores().GetChores() {
 			c := chore.Claim
 			finding := &v1.Finding{Task: c.Task, Token: c.Token, ChoreId: chore.Id, Outcome: v1.Outcome_OUTCOME_UNKNOWN}
 			if !f.isDown() {
@@ -60,7 +63,7 @@ func (f *ferry) work(a *actor) {
 			settle.Findings = append(settle.Findings, finding)
 		}
 		if a.sleep(a.around(50 * ms)); len(settle.Findings) > 0 {
-			a.doInCrowd(settle)
+			ask(settle)
 		}
 	}
 }

@@ -89,6 +89,8 @@ const (
 	checkAccounts = "accounts"
 	// A claim is refused for an outage at a provider that has not failed, or with no time to retry. A step that waited one out ends with no effect, or two.
 	checkOutage = "outage"
+	// A mail goes twice or before its refund, is lost and not marked as assumed, or is left out unlisted. An outside sale is not refunded exactly once.
+	checkPlain = "plain effects"
 	// An answer, a refusal included, is not one that a model gave while the call was open. The model is a second ledger that
 	// judges each entry's commands as it commits, by its leader's release, and never saves or loads.
 	checkLinearizable = "linearizability"
@@ -153,6 +155,9 @@ func Run(seed uint64, o Options) Result {
 		}
 		if w.crowded {
 			a.spawn("crowds", (*actor).sendCrowds)
+		}
+		if hasComplaints(seed) {
+			a.employ("complaints", (*actor).handleComplaints)
 		}
 		if hasFerry(seed) {
 			a.employ("ferry", func(a *actor) { a.runFerry(250, a.between(time.Second, a.length+2*time.Second)) })

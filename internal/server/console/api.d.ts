@@ -42,6 +42,8 @@ type Claim = {
   ended?: boolean;
   amountUnknown?: boolean;
   writtenOff?: boolean;
+  assumed?: boolean;
+  assumedBy?: string;
   follows?: { token: string; how: string };
   looseEnds?: string[];
   why?: string;

@@ -28,7 +28,9 @@ func (d draft) addProvider(namespace string, asked *v1.SetProviderRequest) *v1.R
 			"that all namespaces share are taken", held, OwnProviders, SharedProviders)
 	}
 	asked.Version = 1
-	d.Providers = append(d.Providers, &wire.Provider{Namespace: namespace, Settings: asked, Spreading: len(asked.AccountRules) > 0})
+	// A leader with an old copy of the directory must not overlook these.
+	spreads := len(asked.AccountRules) > 0 || asked.IfUnknown != 0 || asked.IfLeftOut != 0
+	d.Providers = append(d.Providers, &wire.Provider{Namespace: namespace, Settings: asked, Spreading: spreads})
 	d.extend(d.Directory)
 	return providerSet(asked)
 }

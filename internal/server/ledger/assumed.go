@@ -55,6 +55,19 @@ func (x *call) assumeIfOrdered(c *claim, caller *step) {
 	}
 }
 
+// assumeOldDoubts is for an attempt that is about to begin. They are from a restore, or from before the order.
+func (x *call) assumeOldDoubts() {
+	if x.nextActive(anyInDoubt, oldestFirst.start(), oldestFirst) == nil {
+		return
+	}
+	for _, c := range take(x.activeClaims(anyInDoubt, oldestFirst), MaxRefusalClaims) {
+		x.assumeIfOrdered(c, nil)
+	}
+	if len(x.moved) > 0 {
+		x.followMoves()
+	}
+}
+
 // hearNoCheck takes a worker's word that it cannot ask about a claim.
 func (x *call) hearNoCheck(c *claim) {
 	if x.assumeIfOrdered(c, nil); c.state == inDoubt && !c.flags.has(flagPending) && x.env.Level >= wire.StatedLevel {
