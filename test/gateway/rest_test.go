@@ -3,7 +3,9 @@ package gateway
 import (
 	"fmt"
 	"io"
+	"mime/multipart"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -271,4 +273,55 @@ func TestACancelsPathMayNameItsTask(t *testing.T) {
 	w.expect("DELETE /members/other"+w.name+"/loans/"+id, ``, `409 refused`)
 	w.expect("DELETE /members/"+w.name+"/loans/"+id, ``, `204 done`)
 	w.expectRows(0)
+}
+
+func TestOnlyARequestForTheVerySameSubjectGetsAnEarlierAnswer(t *testing.T) {
+	w := newWorld(t, `"routes": {"POST /send": {"subject": "{header.X-Case}", "if_differs": "keep"}}`)
+	w.expect("POST /send", `{"text": "a"}`, `201 done`, "X-Case", "re_Ab")
+	w.expect("POST /send", `{"text": "b"}`, `201 kept`, "X-Case", "re_Ab")
+	for _, body := range []string{`{"text": "a"}`, `{"text": "b"}`} {
+		w.expect("POST /send", body, `409 refused .*differs`, "X-Case", "re_aB")
+	}
+}
+
+func TestACallThatWentWithoutATokenIsNotSearchedForOnceTheFileHasACheck(t *testing.T) {
+	w := newWorld(t, `"routes": {"POST /tickets": {"subject": "{body.case}"}}`)
+	w.onNext(failAfterActing)
+	w.expect("POST /tickets", `{"case": 1}`, `504 unknown`)
+	w.expect("POST /tickets", `{"case": 1}`, `201 done`, "Intentledger-Task", w.name+"other")
+	w.gateway.kill()
+	w.file = saved(t, fmt.Sprintf(`{"wait": "1s", "apis": {%q: {"url": %q, "routes": {"POST /tickets": {"subject": "{body.case}", %s}}}}}`, w.name, w.URL, keyed))
+	w.gateway = w.start()
+	for deadline := time.Now().Add(20 * time.Second); w.gateway.log.String() == "" && len(w.standing()) == 2; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the new gateway was given no check")
+		}
+	}
+	w.expect("POST /tickets", `{"case": 1}`, `503 refused`)
+	w.expect("POST /tickets", `{"case": 1}`, `201 repeated`, "Intentledger-Task", w.name+"other")
+	w.expectRows(2)
+}
+
+func TestBodiesOfOtherTypes(t *testing.T) {
+	w := newWorld(t, `"routes": {"POST /send": {"subject": "{body.to}"}, "POST /bulk": {"subject": "{query.batch}"}}`)
+	send := func(want, attachment string, fields ...string) {
+		t.Helper()
+		var body strings.Builder
+		form := multipart.NewWriter(&body) // Its boundary is random.
+		for pair := range slices.Chunk(fields, 2) {
+			_ = form.WriteField(pair[0], pair[1])
+		}
+		file, _ := form.CreateFormFile("attachment", "a.pdf")
+		fmt.Fprint(file, attachment)
+		form.Close()
+		w.expect("POST /send", body.String(), want, "Content-Type", form.FormDataContentType())
+	}
+	send(`201 done`, "\xff1", "to", "ann")
+	send(`201 repeated`, "\xff1", "to", "ann")
+	send(`409 refused`, "\xff2", "to", "ann")
+	send(`400 refused .*credential`, "", "to", "bob", "api_key", "k")
+	send(`400 refused .*body.to`, "")
+	for _, want := range []string{`201 done`, `201 repeated`} {
+		w.expect("POST /bulk?batch=1", "{\"a\": 1}\n{\"a\": 2}\n", want, "Content-Type", "application/x-ndjson")
+	}
 }

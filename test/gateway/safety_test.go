@@ -14,6 +14,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/certs"
+	"intentledger/internal/tools/localcluster"
 	"intentledger/internal/tools/localcluster/clustertest"
 )
 
@@ -125,4 +126,27 @@ func TestOffLoopbackTheGatewayNeedsTLSAndAKey(t *testing.T) {
 	if sent := w.requests(); len(sent) != 1 || strings.Contains(fmt.Sprint(sent[0].Header), key) {
 		t.Errorf("the API got %v", sent)
 	}
+}
+
+func TestTheKeyThatTheGuideNamesIsEnough(t *testing.T) {
+	w := newWorld(t, tickets(""))
+	cluster := clustertest.StartWith(t, localcluster.Options{Nodes: 1, Secure: true})
+	operator := []string{"INTENTLEDGER_ADDR=" + cluster.Addrs()[0], "INTENTLEDGER_CA=" + cluster.Credentials.CAFile, "INTENTLEDGER_KEY=" + cluster.Credentials.Key}
+	operate := func(args ...string) string {
+		command := exec.Command(clustertest.Binary(t, "intentledger"), args...)
+		command.Env = operator
+		out, err := command.Output()
+		if err != nil {
+			t.Fatalf("%v: %v", args, err)
+		}
+		return string(out)
+	}
+	operate("provider", "set", w.name, "--late-call-bound", "300ms")
+	key := saved(t, operate("key", "create", "gateway", "--role", "agent", "--namespace", "default", "--allow", "claim,amend,cancel,chores:"+w.name))
+	w.gateway = startGateway(t, cluster.Addrs(), w.file, nil, "--ca", cluster.Credentials.CAFile, "--key-file", key)
+	w.onNext(failAfterActing)
+	id := w.expect("POST /tickets", `{"case": 1}`, `200 done .*"id":"(\d+)"`)
+	w.expect("POST /tickets", `{"case": 1}`, `200 repeated .*"id":"`+id)
+	w.expect("DELETE /tickets/"+id, ``, `204 done`)
+	w.expectRows(0)
 }
