@@ -110,6 +110,9 @@ func (c *call) refuseLookalikes() error {
 func (c *call) takeOutOwnValues() error {
 	r, q := c.route, c.request
 	for _, credential := range r.api.credentials {
+		if credential.source == rules.FromBody && q.Bytes != nil {
+			return q.canHold(credential.place)
+		}
 		q.remove(credential.place)
 	}
 	if r.Token != nil {
@@ -117,9 +120,10 @@ func (c *call) takeOutOwnValues() error {
 			return err
 		}
 		q.remove(*r.Token)
+		q.TokenAt = r.Token.String()
 	}
 	fields, _ := q.document().(jsondoc.Object)
-	inBody := slices.Concat(rules.Sorted(fields), rules.Sorted(pairs(q.Form)))
+	inBody := slices.Concat(rules.Sorted(fields), rules.Sorted(q.fields()))
 	for source, names := range map[string][]string{rules.FromQuery: rules.Sorted(pairs(q.Query)), rules.FromBody: inBody} {
 		if i := slices.IndexFunc(names, credentialName.MatchString); i >= 0 {
 			return fmt.Errorf("%s.%s looks like a credential, and the ledger would store it; give it under apis.%s.credentials in the gateway's file", source, names[i], r.api.name)

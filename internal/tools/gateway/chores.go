@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"intentledger/client"
 	"intentledger/client/checks"
@@ -24,7 +25,7 @@ func (a *api) nameProviders() {
 		if r.Provider == "" && r.doubtClass() == plain {
 			r.Provider = a.name
 		} else if r.Provider == "" {
-			r.Provider = a.name + map[doubtClass]string{unchecked: "-unchecked", assumed: "-assumed"}[r.doubtClass()]
+			r.Provider = a.name + suffixes[r.doubtClass()]
 		}
 	}
 }
@@ -37,6 +38,14 @@ const (
 	unchecked
 	assumed
 )
+
+var suffixes = []string{checked: "", unchecked: "-unchecked", assumed: "-assumed"}
+
+// mayHaveBeenAt allows for a route that has changed its class since.
+func (r *route) mayHaveBeenAt(provider string) bool {
+	suffix, isOfAPI := strings.CutPrefix(provider, r.api.name)
+	return provider == r.Provider || isOfAPI && slices.Contains(suffixes, suffix)
+}
 
 func (r *route) doubtClass() doubtClass {
 	switch {
@@ -118,7 +127,7 @@ func (a *api) routeOf(claim *client.Claim) (*route, *request) {
 		return nil, nil
 	}
 	segments, ok := splitPath(q.Path)
-	if r := a.match(q.Method, segments); ok && r != nil && r.Provider == claim.Provider {
+	if r := a.match(q.Method, segments); ok && r != nil && r.mayHaveBeenAt(claim.Provider) {
 		q.parsed, _ = jsondoc.ParseOuter(q.JSON, r.touches) // As at the first send, so that a repeat is spelled alike.
 		return r, q
 	}
@@ -150,7 +159,10 @@ func (r *route) fill(o *outline, call *request, claim *client.Claim) (*request, 
 	return q, nil
 }
 
-var errNoRoute = errors.New("the claim is not for a route of this file that has a check")
+var (
+	errNoRoute        = errors.New("the claim is not for a route of this file that has a check")
+	errTokenElsewhere = errors.New("the call did not carry its token where the file now puts it, so a person must settle it")
+)
 
 func (d duties) leavesToOthers(_ context.Context, claim *client.Claim, cancels bool) bool {
 	r, _ := d.api.routeOf(claim)
@@ -158,9 +170,12 @@ func (d duties) leavesToOthers(_ context.Context, claim *client.Claim, cancels b
 }
 
 func (d duties) check(ctx context.Context, claim *client.Claim) (client.Finding, error) {
-	r, _ := d.api.routeOf(claim)
+	r, call := d.api.routeOf(claim)
 	if r == nil || r.Check == nil {
 		return client.Finding{Outcome: client.Unknown}, errNoRoute
+	}
+	if !r.Check.CanGoWithoutToken() && call.TokenAt != r.Token.String() {
+		return client.Finding{Outcome: client.Unknown}, errTokenElsewhere
 	}
 	checker := rules.Checker{Check: &r.Check.Check, Sender: d, Searches: r.Check.Request != "", Throttled: d.api.Throttled, Ledger: d.ledger, Log: d.log}
 	return checker.Find(ctx, claim)
@@ -211,9 +226,10 @@ func (d duties) RuleOf(claim *client.Claim) *rules.Rule {
 
 func (duties) Stored(receipt []byte) rules.Answer { return stored(receipt) }
 
-// canUndo is false for a sale that has been followed up, since the cancel's templates read only one call.
+// canUndo is false for a sale that has been followed up, since the cancel's templates read only one call, and for
+// an assumed effect, which has no answer to read.
 func (r *route) canUndo(claim *client.Claim) bool {
-	return r.Cancel != nil && len(claim.Amended) == 0 && !rules.CouldBeReplayed(r.Cancel.refs, claim)
+	return r.Cancel != nil && !claim.Assumed && len(claim.Amended) == 0 && !rules.CouldBeReplayed(r.Cancel.refs, claim)
 }
 
 func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, _ error) {

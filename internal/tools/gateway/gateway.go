@@ -216,7 +216,10 @@ func (g *Gateway) withRequest(w http.ResponseWriter, r *http.Request, path strin
 		if err := checkPairs(q.Query); err != nil {
 			return refuseInput(fmt.Errorf("the query cannot be read: %w", err))
 		}
-		if err := q.setBody(r.Header.Get("Content-Type"), body, reads); err != nil {
+		if contentType := r.Header.Get("Content-Type"); contentType != "" {
+			q.Headers["Content-Type"] = contentType
+		}
+		if err := q.setBody(body, reads); err != nil {
 			return refuseInput(err)
 		}
 		return serve(q)

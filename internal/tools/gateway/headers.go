@@ -26,7 +26,7 @@ var connectionHeaders = []string{
 
 // harmlessHeaders never choose an account, nor change what a request does. A final * stands for any ending.
 var harmlessHeaders = []string{
-	"Accept", "Accept-Charset", "Accept-Language", "Cache-Control", "Pragma", "User-Agent", "Sec-Fetch-*", "Date", "Referer",
+	"Content-Type", "Accept", "Accept-Charset", "Accept-Language", "Cache-Control", "Pragma", "User-Agent", "Sec-Fetch-*", "Date", "Referer",
 	"Traceparent", "Tracestate", "Baggage", "B3", "X-B3-*", "Sentry-Trace", "X-Datadog-*", "X-Amzn-Trace-Id", "X-Envoy-*",
 	"X-Request-Id", "X-Correlation-Id", "X-Stainless-*", "X-Stripe-Client-*",
 }
@@ -58,9 +58,9 @@ func (a *api) validateHeaders(m *rules.Mistakes, key string) {
 	}
 }
 
-// storesHeader reports whether the ledger's copy of a request has a header, and so whether a check can use it.
+// storesHeader reports whether the ledger's copy of a request has a header other than its type, and so whether a check can use it.
 func (r *route) storesHeader(name string) bool {
-	return name == "Content-Type" || slices.Contains(r.api.StoreHeaders, name) || slices.Contains(r.reads, place{rules.FromHeader, name}.part())
+	return slices.Contains(r.api.StoreHeaders, name) || slices.Contains(r.reads, place{rules.FromHeader, name}.part())
 }
 
 // unexplainedHeaders are those that a check or a cancel would go without. One may choose the account, and a search

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -101,16 +102,18 @@ func (r *reply) write(w http.ResponseWriter) {
 // replyWith takes the step's effect. The agent gets the API's own answer wherever that tells the whole story.
 func (c *call) replyWith(effect *client.Claim) *reply {
 	r := &reply{outcome: outcomeDone, token: effect.Token, answer: c.answer}
-	switch isOwn := effect.Token == c.token; {
-	case !isInForce(effect):
+	if !isInForce(effect) {
 		return refuse(http.StatusConflict, "changed", "the call took effect, but that has since been cancelled or has ended. Repeat the request to learn what stands.")
-	case isOwn:
-	case c.request.repeats(storedRequest(effect), c.route.api.StoreHeaders):
-		r.outcome = outcomeRepeated
-	case c.route.keeps() && c.isInSlot(effect):
-		r.outcome = outcomeKept
-	default:
-		return c.refuseSecond(effect)
+	}
+	if effect.Token != c.token {
+		switch earlier := c.earlierRequest(effect); {
+		case earlier != nil && c.request.repeats(earlier):
+			r.outcome = outcomeRepeated
+		case earlier != nil && c.route.keeps():
+			r.outcome = outcomeKept
+		default:
+			return c.refuseSecond(effect)
+		}
 	}
 	if effect.Assumed {
 		r.outcome, r.answer = outcomeAssumed, &answer{body: []byte("{}")}
@@ -141,11 +144,23 @@ func isInForce(effect *client.Claim) bool {
 	return effect.State == v1.ClaimState_CLAIM_STATE_COMMITTED || effect.State == v1.ClaimState_CLAIM_STATE_AMENDED || isWholeRelease
 }
 
-// isInSlot is false for an effect that the request's own route or API did not make, whose answer would have another form.
-func (c *call) isInSlot(effect *client.Claim) bool {
-	maker, _ := c.route.api.routeOf(effect)
-	its, wanted := effect.Intent, c.effect.Intent
-	return maker == c.route && rules.SameName(its.Subject, wanted.Subject) && its.Span.EqualVT(wanted.Span)
+// earlierRequest returns the one that made an effect, if that had this one's route and names. The ledger takes ids that
+// differ only in case for one, and a request for the second must not be given the first's answer.
+func (c *call) earlierRequest(effect *client.Claim) *request {
+	r := c.route
+	maker, earlier := r.api.routeOf(effect)
+	if maker != r || !effect.Intent.Span.EqualVT(c.effect.Intent.Span) {
+		return nil
+	}
+	its, ours := earlier.scope(r.pattern), c.request.scope(r.pattern)
+	names := slices.Concat(r.Subject.Refs(), r.Key.Refs())
+	for where := range r.sale {
+		names = append(names, where.part())
+	}
+	if slices.ContainsFunc(names, func(p rules.Part) bool { return jsondoc.Scalar(its.Value(p)) != jsondoc.Scalar(ours.Value(p)) }) {
+		return nil
+	}
+	return earlier
 }
 
 // refuseSecond is for a request that could be a reworded retry, or a second request.

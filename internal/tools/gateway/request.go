@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"reflect"
@@ -27,6 +28,7 @@ type request struct {
 	Path    string            `json:"path"` // Escaped, and below the API's URL.
 	Query   string            `json:"query,omitempty"`
 	Headers map[string]string `json:"headers,omitempty"`
+	TokenAt string            `json:"token_at,omitempty"` // The place of its token, if it went with one.
 	// At most one of these is the body.
 	JSON  json.RawMessage `json:"json,omitempty"`
 	Form  string          `json:"form,omitempty"`
@@ -36,21 +38,24 @@ type request struct {
 }
 
 // setBody goes by the content first, since curl and urllib call any body a form.
-func (q *request) setBody(contentType string, body []byte, reads func(field string) bool) (err error) {
-	mediaType, _, _ := strings.Cut(strings.ToLower(contentType), ";")
-	switch trimmed := bytes.TrimSpace(body); {
+func (q *request) setBody(body []byte, reads func(field string) bool) (err error) {
+	mediaType, _, _ := strings.Cut(strings.ToLower(q.Headers["Content-Type"]), ";")
+	mediaType, trimmed := strings.TrimSpace(mediaType), bytes.TrimSpace(body)
+	saysJSON := strings.HasSuffix(mediaType, "/json") || strings.HasSuffix(mediaType, "+json")
+	switch {
 	case len(body) == 0:
-	case bytes.HasPrefix(trimmed, []byte("{")):
+	case bytes.HasPrefix(trimmed, []byte("{")) && (saysJSON || mediaType == "" || mediaType == formType || json.Valid(trimmed)):
 		q.JSON = trimmed
 		q.parsed, err = jsondoc.ParseOuter(trimmed, reads)
-	case bytes.HasPrefix(trimmed, []byte("[")) && strings.Contains(mediaType, "json"):
+	case bytes.HasPrefix(trimmed, []byte("[")) && saysJSON:
 		q.JSON = trimmed
 		q.parsed, err = jsondoc.ParseList(trimmed)
-	case strings.TrimSpace(mediaType) == formType:
+	case mediaType == formType:
 		q.Form = string(body)
 		err = checkPairs(q.Form)
 	default:
 		q.Bytes = body
+		_, err = q.parts()
 	}
 	if err != nil {
 		return fmt.Errorf("the body cannot be read: %w", err)
@@ -73,8 +78,8 @@ func (q *request) scope(p pattern) rules.Scope {
 		headers.Set(name, value)
 	}
 	s := rules.Scope{rules.FromPath: p.values(segments), rules.FromQuery: pairs(q.Query), rules.FromHeader: headers, rules.FromBody: q.document()}
-	if q.Form != "" {
-		s[rules.FromBody] = pairs(q.Form)
+	if fields := q.fields(); fields != nil {
+		s[rules.FromBody] = fields
 	}
 	return s
 }
@@ -103,7 +108,7 @@ func (q *request) canHold(p place) error {
 	}
 	fields, isObject := q.document().(jsondoc.Object)
 	if !isObject {
-		return errors.New("the body must be a JSON object or a form")
+		return errors.New("the body must be a JSON object or a URL-encoded form")
 	}
 	if holder := jsondoc.NotAnObjectOn(fields, p.name); holder != "" {
 		return fmt.Errorf("body.%s must be an object", holder)
@@ -135,16 +140,20 @@ func storedRequest(claim *client.Claim) *request {
 	return q
 }
 
-// repeats compares by value, since clients differ in the order of fields. Of the headers, only the named ones count.
-func (q *request) repeats(earlier *request, headers []string) bool {
-	if earlier == nil || q.Method != earlier.Method || !bytes.Equal(q.Bytes, earlier.Bytes) {
-		return false
-	}
+// repeats compares by value, since clients differ in the order of fields, and in what they call a body's type.
+func (q *request) repeats(earlier *request) bool {
 	path, _ := splitPath(q.Path)
 	earlierPath, _ := splitPath(earlier.Path)
-	return slices.Equal(path, earlierPath) && reflect.DeepEqual(pairs(q.Query), pairs(earlier.Query)) && reflect.DeepEqual(pairs(q.Form), pairs(earlier.Form)) &&
-		!slices.ContainsFunc(headers, func(name string) bool { return q.Headers[name] != earlier.Headers[name] }) &&
-		jsondoc.Equal(q.JSON, earlier.JSON)
+	headers, earlierHeaders := maps.Clone(q.Headers), maps.Clone(earlier.Headers)
+	delete(headers, "Content-Type")
+	delete(earlierHeaders, "Content-Type")
+	if q.Method != earlier.Method || !slices.Equal(path, earlierPath) || !reflect.DeepEqual(pairs(q.Query), pairs(earlier.Query)) || !maps.Equal(headers, earlierHeaders) {
+		return false
+	}
+	if fields := q.fields(); fields != nil {
+		return reflect.DeepEqual(fields, earlier.fields())
+	}
+	return earlier.Form == "" && bytes.Equal(q.Bytes, earlier.Bytes) && jsondoc.Equal(q.JSON, earlier.JSON)
 }
 
 // outgoing makes the request for an API. Only its path, query and headers come from a caller, so it can go to no other host.
