@@ -36,6 +36,7 @@ type desk struct {
 	running  map[*exec.Cmd]context.CancelFunc
 	told     map[string][]string // By order, what its successful runs say that they wrote to the customer.
 	runs     map[string]int      // By language, those runs.
+	met      map[[2]string]bool  // By order and provider, the calls that were out when their gateway was killed.
 	orders   atomic.Int64
 	seeds    atomic.Int64
 }
@@ -106,9 +107,9 @@ func (d *desk) killAgent() bool {
 	return false
 }
 
-func (d *desk) replaceGateway(i int, start func() *process) {
+func (d *desk) replaceGateway(i int, start func(int) *process) {
 	d.gateways[i].kill()
-	fresh := start()
+	fresh := start(i)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.gateways[i] = fresh
@@ -130,12 +131,13 @@ func restart(t *testing.T, cluster *localcluster.Cluster, node *localcluster.Nod
 func TestTheSupportAgentUnderKills(t *testing.T) {
 	t.Parallel()
 	cluster, mocks := clustertest.Start(t, 3), startMocks(t, "DELAY=0.15")
-	start := func() *process {
-		return startGateway(t, cluster.Addrs(), supportFolder+"apis.json", []string{"MOCKS=" + mocks})
+	wire := newTripwire(t, mocks)
+	start := func(i int) *process {
+		return startGateway(t, cluster.Addrs(), supportFolder+"apis.json", []string{fmt.Sprint("MOCKS=", wire.url, "/", i)})
 	}
 	d := &desk{
-		T: t, agents: agentsOnThisMachine(t), gateways: []*process{start(), start(), start()},
-		running: map[*exec.Cmd]context.CancelFunc{}, told: map[string][]string{}, runs: map[string]int{},
+		T: t, agents: agentsOnThisMachine(t), gateways: []*process{start(0), start(1), start(2)},
+		running: map[*exec.Cmd]context.CancelFunc{}, told: map[string][]string{}, runs: map[string]int{}, met: map[[2]string]bool{},
 	}
 	taking, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -149,7 +151,11 @@ func TestTheSupportAgentUnderKills(t *testing.T) {
 		victim := []string{"gateways", "agents", "gateways", "agents", "nodes"}[done%5]
 		switch victim {
 		case "gateways":
-			d.replaceGateway(dice.IntN(len(d.gateways)), start)
+			// Each path in turn, before and after it acts. The gateway's other requests are wherever they happen to be.
+			n := killed[victim]
+			path := []string{"/desk/tickets", "/payments/refunds", "/mail/send", "/desk/sandboxes"}[n%4]
+			order := wire.during(t, path, (n+n/4)%2 == 0, func(i int) { d.replaceGateway(i, start) })
+			d.met[[2]string{order, strings.Split(path, "/")[1]}] = true
 		case "nodes":
 			restart(t, cluster, cluster.Nodes[dice.IntN(len(cluster.Nodes))])
 		default:
@@ -203,6 +209,9 @@ func (d *desk) judge(ledger *client.Client, mocks string) {
 			if effect.Claim.CommitEpoch > 1 {
 				retried++
 			}
+			if effect.Claim.CommitEpoch > 1 || effect.Claim.Assumed {
+				delete(d.met, [2]string{order, effect.Claim.Provider})
+			}
 		}
 		refunds, tickets := made[[2]string{order, "/payments/refunds"}], made[[2]string{order, "/desk/tickets"}]
 		sandboxes, mails := made[[2]string{order, "/desk/sandboxes"}], made[[2]string{order, "/mail/send"}]
@@ -222,6 +231,9 @@ func (d *desk) judge(ledger *client.Client, mocks string) {
 		}
 	}
 	d.Logf("%d effects were settled by a later attempt; %d mails are assumed, of which %d never arrived", retried, assumed, lost)
+	if len(d.met) > 0 {
+		d.Errorf("these calls lost their gateway, and were neither settled by a later attempt nor assumed: %v", d.met)
+	}
 	if retried == 0 || len(d.runs) != len(d.agents) {
 		d.Error("no kill met a call, or an agent never succeeded")
 	}
