@@ -24,14 +24,15 @@ const leaveWaiting = { outcome: "", title: "Leave them waiting", means: "Nothing
 function plan(entry, chosen) {
   const { claim, outcome, problem, repeats } = entry;
   if (problem) return { entry, why: problem };
-  if (repeats) return { entry, settled: true, why: `${repeats}${claim ? ` It is ${stateWords(claim)}. To settle it further, leave its outcome empty and choose one.` : ""}` };
+  const hasNewMeaning = claim && choicesFor(claim).some((c) => c.outcome === outcome); // Then the person must say which they mean.
+  if (repeats && !hasNewMeaning) return { entry, settled: true, why: repeats };
   if (!claim) return { entry, why: "No claim with this token waits in this namespace." };
   if (!outcome && !chosen) return { entry, waits: true, why: "No outcome is chosen." };
   const choice = choicesFor(claim).find((c) => (outcome ? c.outcome === outcome : c === chosen));
   if (!choice) return { entry, why: `It is ${stateWords(claim)}, which this outcome does not fit.` };
   const stopsCancellation = outcome === "KEPT" && stateOf(claim) === "CANCELLING"; // The row may have been written of a FOUND effect.
-  if (outcome && (stopsCancellation || choice.accepts || choice.needsAmount && claim.pending)) {
-    return { entry, why: `It is ${stateWords(claim)}. If you mean “${choice.title}”, leave its outcome empty and choose that.` };
+  if (outcome && (repeats || stopsCancellation || choice.accepts || choice.needsAmount && claim.pending)) {
+    return { entry, why: `${repeats ? `${repeats} ` : ""}It is ${stateWords(claim)}. If you mean “${choice.title}”, leave its outcome empty and choose that.` };
   }
   if (choice.needsAmount && entry.amount === "") return { entry, why: "It needs its amount, from a list." };
   const statesAmount = ![0n, BigInt(ownAmount(claim) ?? 0)].includes(BigInt(entry.amount)); // A list may repeat what was claimed.
