@@ -4,6 +4,7 @@
 #   bench/fleet.sh BIN             BIN has intentledger and wayfarer
 #   FEED=1 bench/fleet.sh BIN      with the index on, and a feed that BIN/feedlag follows
 #   RATE=15000 bench/fleet.sh BIN  at that many effects a second, and with no loss
+#   NODE_CPUS=4 ...                on nodes of so many cores, and not two
 #   RATE=30000 WORKERS=8 ...       from so many workers, each in a process. That keeps 200,000 attempts live, and needs 24 cores.
 set -euo pipefail
 bin=${1:?usage: fleet.sh BIN} port=${PORT:-10000}
@@ -16,7 +17,7 @@ edit='.duration_s = 76 | .warmup_s = 30 | .events[].at_s = 45 | .events[0].for_s
 [[ -z ${WORKERS:-} ]] || edit+=" | .duration_s = 90 | .warmup_s = 60 | .workers = $WORKERS | .chore_workers = $WORKERS"
 jq "$edit" "$(dirname "$0")/../workloads/fleet-secure.json" >"$work/fleet.json"
 "$bin/wayfarer" run "$work/fleet.json" --tls --seed "$RANDOM" --scale "$(jq -n "${RATE:-6000} / 6000")" \
-  ${WORKERS:+--processes "$WORKERS"} --dir "$work" --base-port "$port" --report "$work/report.json" >"$work/log" 2>&1 &
+  --node-cpus "${NODE_CPUS:-2}" ${WORKERS:+--processes "$WORKERS"} --dir "$work" --base-port "$port" --report "$work/report.json" >"$work/log" 2>&1 &
 fleet=$!
 
 if [[ -n ${FEED:-} ]]; then
