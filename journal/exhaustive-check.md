@@ -16,10 +16,11 @@ A program is made of the calls of one menu. It runs after three pasts: nothing, 
 | --- | --: | --- |
 | sales | 28 | They book, charge, hold, capture, release, add, refund and cancel. Seven are declined. |
 | batches | 16 | Groups, with items that are declined or kept. An attempt may die between two items' reports. |
-| limits | 18 | A card, a budget, and an exclusive slot that another task holds. Limits relent with the providers. |
+| limits | 21 | A card, a budget, and an exclusive slot that another task holds. Limits relent with the providers. |
 | tokens | 18 | `replaces`, swaps, `of` and cancels by a token that is given or looked up, also into another slot |
+| plain | 13 | Mails that are assumed or left out, `after`, and refunds of a sale from outside |
 
-One menu of all these calls would have about 50 times the programs of `sales` at four calls. The three small ones together have under half as many.
+One menu of all these calls would have about 50 times the programs of `sales` at four calls. The small ones together have under half as many.
 
 It catches declines and refusals, and goes on. So the counts below are no rates of real use.
 
@@ -37,7 +38,7 @@ An attempt dies or raises between any two calls, or dies after a replacement has
 | Incomplete book | The attempt ran at level 6, or its book was full | Be refused, or make no other call. In [four cases](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md) such a call must be listed. |
 | Loop | A list has declined items, gains or loses one, and may have a fallback beside it | Make each item once, or not finish. Never hold both choices. |
 
-A run is *wrong* if it breaks that, whether or not its task is listed, and the test then fails. It is *safe* if it is only refused or listed for no good reason.
+A run is *wrong* if it breaks that, whether or not its task is listed, and the test then fails. So is one whose call [fails for another reason](bugs/TE1-a-retrys-call-fails-in-another-way.md). It is *safe* if it is only refused or listed for no good reason.
 
 ## Results
 

@@ -26,7 +26,15 @@ def check_page(page, python, folder):
 
 
 @pytest.mark.parametrize(
-    "page", ["README.md", "sdk/python/README.md", "docs/sdk.md", "docs/frameworks.md", "docs/trips.md"]
+    "page",
+    [
+        "README.md",
+        "sdk/python/README.md",
+        "docs/sdk.md",
+        "docs/frameworks.md",
+        "docs/trips.md",
+        "docs/plain-effects.md",
+    ],
 )
 def test_page(page, tmp_path):
     check_page(page, sys.executable, tmp_path)

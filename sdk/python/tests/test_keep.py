@@ -38,6 +38,9 @@ def test_the_first_call_does_not_make_the_second_good(ledger, task, send, policy
         send(attempt, "done", policy)
     with pytest.raises(il.Unmet):
         attempt.finish()
+    send(attempt, "on it", policy)  # Nor does a repeat of it.
+    with pytest.raises(il.Unmet):
+        attempt.finish()
 
 
 def test_a_retry_keeps_one_other_choice_and_no_second(client, task, send):

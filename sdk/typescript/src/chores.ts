@@ -5,7 +5,7 @@ import { wouldAlter } from "./codec.js";
 import { EndedAtProvider, isCode, messageOf, must, Throttled } from "./errors.js";
 import { type Chore, ChoreKind, Outcome } from "./gen/intentledger/v1/ledger_pb.js";
 import { count, MAX_PAYLOAD, millis, text } from "./inputs.js";
-import { type Finding, isBare, kindsOfChecks, opaqueChecks, type Provider, wireFinding } from "./provider.js";
+import { canCheck, type Finding, isBare, kindsOfChecks, type Provider, wireFinding } from "./provider.js";
 import { fetchReceipts } from "./receipts.js";
 import { attend, beginBatch, restIfDue } from "./rest.js";
 import { abortable, follow, ignore, lingering, now, sleep, within } from "./signals.js";
@@ -163,7 +163,7 @@ export class ChoreWorker {
     const checking = chores[0]?.kind === ChoreKind.CHECK;
     const { check, checkBatch } = this.#provider;
     const handWritten = checkBatch !== undefined || !check || !kindsOfChecks.has(check);
-    const noCheck = checking && !checkBatch && (!check || opaqueChecks.has(check));
+    const noCheck = checking && !canCheck({ check, checkBatch });
     const inFuture = chores.map((chore) => checking && stampedInFuture(chore));
     const claims = chores.map((chore) => {
       const claim = claimOf(codec, chore.claim);

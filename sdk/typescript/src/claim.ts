@@ -66,6 +66,12 @@ export interface Claim<Request = unknown, Receipt = unknown> extends Part {
   readonly searchOnly: boolean;
   /** The provider has accepted the call, and its result is still to come. */
   readonly pending: boolean;
+  /** Nobody knows whether its call was made. It counts as made, by its provider's `ifUnknown`, and has no receipt. */
+  readonly assumed: boolean;
+  /** The name of the key that gave that order. */
+  readonly assumedBy: string;
+  /** It is in doubt, and its provider's worker cannot ask, so it waits for a person. */
+  readonly noCheck: boolean;
   /** An effect that it needs has gone. */
   readonly unfounded: boolean;
   /** Its provider has said that it failed, lapsed or was cancelled there. */
@@ -119,6 +125,9 @@ export function claimOf(codec: Codec, claim: v1.Claim | undefined): Claim {
     claimedAtMs: Number(claim.claimedAtMs),
     searchOnly: claim.searchOnly || claim.amountUnknown || claim.requestUnknown,
     pending: claim.pending,
+    assumed: claim.assumed,
+    assumedBy: claim.assumedBy,
+    noCheck: claim.noCheck,
     unfounded: claim.unfounded,
     ended: claim.ended,
     disputed: claim.disputed,

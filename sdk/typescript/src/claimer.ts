@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { type Claim, claimOf } from "./claim.js";
-import { isCode, LedgerError, must } from "./errors.js";
+import { invalid, isCode, LedgerError, must } from "./errors.js";
 import { type Claim as WireClaim, type ClaimResponse, IfDiffers, type StartUnread, Succession } from "./gen/intentledger/v1/ledger_pb.js";
 import { startUnread } from "./grant.js";
 import type { Journal, Note } from "./journal.js";
@@ -12,6 +12,9 @@ import type { Resolver } from "./resolver.js";
 import { abortable, GRACE_MS, ignore, lingering, type Signal, sleep, within } from "./signals.js";
 import { waitingFor, type WaitSpans } from "./tracing.js";
 import { MIN_ROUND_MS, type Wait } from "./wait.js";
+
+/** The first at which every node heeds a claim's `after`. */
+const ORDER_LEVEL = 7;
 
 type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; seen: string; turn?: TurnRef; startUnread: StartUnread };
 
@@ -200,6 +203,7 @@ export class Claimer {
 
   async #ask({ members, grouped, waitMs }: Request, flight: Flight, signal: Signal): Promise<ClaimResponse[] | LedgerError> {
     const seq = this.resolver.nextSeq();
+    if (this.life.level < ORDER_LEVEL && !this.life.observed && members.some(({ after }) => after?.length)) throw invalid(`after needs cluster level ${ORDER_LEVEL}, so upgrade every node first`);
     const common = { attempt: this.life.ref, strict: true, seq, raisesSeq: true, standsAlone: this.life.standsAlone, workerTimeMs: BigInt(Math.floor(Date.now())) };
     const claims = members.map((member) => ({ ...member, ...common, follows: member.follows && { ...member.follows, seq } }));
     if (grouped) {

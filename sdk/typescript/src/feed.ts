@@ -24,6 +24,8 @@ export interface ClaimEvent {
   currency: string;
   budget: string;
   pending: boolean;
+  /** Empty unless the claim is assumed. */
+  assumedBy: string;
   looseEnds: LooseEnd[];
   /** The money that moved, if any did. */
   entry: MoneyEntry | undefined;
@@ -53,13 +55,13 @@ export async function readFeed(bridge: Bridge, from: string, signal?: Signal): P
 }
 
 function eventOf(e: v1.FeedEvent): FeedEvent {
-  const { task, token, provider, intentKind, currency, budget, pending, actor } = e;
+  const { task, token, provider, intentKind, currency, budget, pending, assumedBy, actor } = e;
   if (e.kind === v1.FeedKind.ERASED) return { kind: "erased", task, atMs: Number(e.atMs) };
   if (e.kind === v1.FeedKind.REPLAYING) return { kind: "replaying", reason: v1.ReplayReason[e.reason].toLowerCase() as "new" | "expired" | "restored" };
   if (e.kind === v1.FeedKind.REPLAYED) return { kind: "replayed" };
   return {
     kind: "claim",
-    ...{ task, id: Number(e.id), atMs: Number(e.atMs), token, provider, intentKind, amount: Number(e.amount), currency, budget, pending, actor },
+    ...{ task, id: Number(e.id), atMs: Number(e.atMs), token, provider, intentKind, amount: Number(e.amount), currency, budget, pending, assumedBy, actor },
     state: claims.ClaimState[e.state].toLowerCase() as ClaimState,
     looseEnds: e.looseEnds.map((end) => (claims.LooseEnd[end] as string | undefined)?.toLowerCase() as LooseEnd),
     entry: e.paid !== 0n || e.held !== 0n ? entryOf({ ...e, token: e.part, kind: intentKind }) : undefined,

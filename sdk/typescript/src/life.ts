@@ -62,6 +62,8 @@ export class Life {
   result: Uint8Array | undefined;
   /** What the caller has seen of the task, in the ledger's terms. */
   seen = "";
+  /** The cluster's, as of the Begin. */
+  level = 0;
   /** The step is one tool call's, and is never finished. */
   standsAlone = false;
   /** Set before the Begin of a step of one call. */
@@ -156,6 +158,7 @@ export class Life {
         if (answer.done && uncompared) throw uncompared;
         this.ref.epoch = answer.attempt?.epoch ?? 0n;
         this.seen = answer.view;
+        this.level = answer.level;
         if (this.firstCall) this.firstCall.granted = answer.claim;
         if (this.ref.epoch > 0n) this.bridge.probe?.begun(this.ref);
         return answer;

@@ -10,15 +10,31 @@ export type EffectRef = string | Pick<Claim, "token"> | { claim: Pick<Claim, "to
 /** One effect, or all that overlap an intent, of which there must be at least one. */
 export type Need = EffectRef | Intent;
 
+/** In `after`: the refund, addition or capture with this key, of the sale in an intent's slot. */
+export interface Keyed {
+  sale: Intent;
+  key: string;
+}
+
 export function tokenOf(field: string, effect: unknown): string {
   const { claim, token = claim?.token } = (typeof effect === "string" ? { token: effect } : (effect ?? {})) as { claim?: Claim | null; token?: unknown };
   if (token === undefined || token === "") throw invalid(`${field} must be an effect's token, its claim, or what perform returned`);
   return text(field, token);
 }
 
-export function wireNeeds(needs: readonly Need[]) {
-  if (!Array.isArray(needs)) throw invalid("needs must be an array");
-  return needs.map((need) => (isIntent(need) ? { intent: wireIntent(need) } : { token: tokenOf("each of needs that is not an intent", need) }));
+export function wireNeeds(needs: readonly (Need | Keyed)[], field = "needs") {
+  if (!Array.isArray(needs)) throw invalid(`${field} must be an array`);
+  return needs.map((need) => {
+    if (isIntent(need)) return { intent: wireIntent(need) };
+    if (!isKeyed(need)) return { token: tokenOf(`each of ${field} that is not an intent`, need) };
+    if (!need.key) throw invalid(`the key in ${field} is empty`); // It would pass on the sale alone.
+    return { intent: wireIntent(need.sale), key: text("key", need.key) };
+  });
+}
+
+/** A claim has a `sale` too, which is a token. */
+function isKeyed(need: unknown): need is Keyed {
+  return typeof need === "object" && need !== null && "sale" in need && isIntent(need.sale);
 }
 
 export function isIntent(need: unknown): need is Intent {

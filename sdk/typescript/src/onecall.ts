@@ -33,7 +33,8 @@ export function firstCallOf(life: Life, effect: Asked, kind: ProviderKind | unde
     const claim = { claimId: randomUUID(), seq: 1n, raisesSeq: true, workerTimeMs, traceId, strict: true, standsAlone: life.standsAlone, startUnread: startUnread(kind), ...slot };
     claim.follows &&= Object.assign({ seq: 1n }, claim.follows);
     if (plan.price) return { effect, plan, compare: { ...claim, request: plan.request, dry: { needsOnly: true } } };
-    return effect.before ? { effect, plan, compare: claim } : { effect, plan, claim };
+    // An older node would ignore its order.
+    return effect.before || slot.after?.length ? { effect, plan, compare: claim } : { effect, plan, claim };
   } catch (error) {
     if (life.step.input === undefined && !life.standsAlone) throw error;
     return undefined; // The attempt meets it again, unless the step is done.

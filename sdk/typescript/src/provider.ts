@@ -81,6 +81,17 @@ export interface Provider<Request = unknown, Receipt = unknown> {
   cancel?: Chore<Claim<Request, Receipt>, CancelFinding>;
   /** Its effects, such as mails, need no undoing. Otherwise a close that cancels lists each that it cannot undo. */
   nothingToUndo?: boolean;
+  /**
+   * With "keep", a retry need not ask again for an earlier attempt's effects, as when its list of people has changed. It needs
+   * `nothingToUndo`. An effect that is left out is listed if another attempt sent one of its kind. Default "refuse".
+   */
+  ifLeftOut?: "refuse" | "keep";
+  /**
+   * For a provider with no check. With "assume_done", a call in doubt counts as made, so it may be lost. Its claim is then
+   * `assumed`, and its receipt is undefined. A call with an amount, a purpose or a budget is never assumed.
+   * Default "ask": a person settles it. State that, and this process tells the ledger that there is no check, so callers are parked at once.
+   */
+  ifUnknown?: "ask" | "assume_done";
   /** Replaces `check` for a provider that takes several claims in one request. It returns one finding for each, in order. */
   checkBatch?: Chore<Claim<Request>[], CheckFinding<Receipt>[]>;
 
@@ -116,11 +127,21 @@ export function nameOf(provider: string | AnyProvider): string {
   return typeof provider === "object" ? provider.name : provider;
 }
 
+export function canCheck({ check, checkBatch }: Pick<AnyProvider, "check" | "checkBatch">): boolean {
+  return checkBatch !== undefined || (check !== undefined && !opaqueChecks.has(check));
+}
+
 export function wireSettings(provider: AnyProvider, needsToken: boolean): RequestOf<"setProvider"> {
   const { lateCallBoundMs } = provider;
   if (lateCallBoundMs === 0) throw invalid('lateCallBoundMs is 0, which would free a slot on the first "absent": give a real bound, or leave it out for none');
   if (provider.nothingToUndo && provider.cancel) throw invalid("a provider with nothingToUndo can have no cancel");
+  const keeps = oneOf("ifLeftOut", provider.ifLeftOut ?? "refuse", ["refuse", "keep"]) === "keep";
+  if (keeps && !provider.nothingToUndo) throw invalid('ifLeftOut "keep" needs nothingToUndo');
+  const assumes = oneOf("ifUnknown", provider.ifUnknown ?? "ask", ["ask", "assume_done"]) === "assume_done";
+  if (assumes && canCheck(provider)) throw invalid('ifUnknown "assume_done" is for a provider with no check');
   return {
+    ifLeftOut: keeps ? v1.IfLeftOut.KEEP : v1.IfLeftOut.UNSPECIFIED,
+    ifUnknown: assumes ? v1.IfUnknown.ASSUME_DONE : v1.IfUnknown.UNSPECIFIED,
     nothingToUndo: flag("nothingToUndo", provider.nothingToUndo ?? false),
     name: text("the provider's name", provider.name),
     lateCallBoundMs: lateCallBoundMs === undefined ? undefined : millis("lateCallBoundMs", lateCallBoundMs, 1),

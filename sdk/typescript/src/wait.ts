@@ -61,10 +61,11 @@ export class Wait {
     this.#refused = true;
     const spent = this.#elapsed >= this.#limit;
     const inDoubt = refusal.code === "unresolved" ? refusal.claims.filter(({ state, pending }) => state === "in_doubt" && !pending) : [];
-    if (spent && this.#patient) for (const { token } of inDoubt) this.parked.add(token);
+    const noCheck = this.#limit > 0 && inDoubt.some((claim) => claim.noCheck);
+    if ((spent && this.#patient) || noCheck) for (const { token } of inDoubt) this.parked.add(token);
     if (inDoubt.some(({ token }) => this.parked.has(token))) {
       timesParked.set(this.parked, (timesParked.get(this.parked) ?? 0) + 1);
-      const message = `parked: ${refusal.message}. If no check can decide it, a person must: see intentledger claims`;
+      const message = `parked: ${refusal.message}. ${noCheck ? "Its provider has no check, so" : "If no check can decide it,"} a person must settle it: see intentledger claims`;
       throw refusal.saying(message, { parked: true, advice: listing(ADVICE.parked, refusal.claims) });
     }
     if (spent) throw refusal;

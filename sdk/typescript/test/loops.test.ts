@@ -69,6 +69,8 @@ for (const ifDiffers of ["refuse", "keep"] as const) {
       for (const request of ["welcome", "invoice"]) await attempt.perform({ ...stay, request, ifDiffers }).catch(() => undefined);
     }
     await assert.rejects(ledger.run(step, work), { code: "unmet" });
+    const repeating = (attempt: Attempt) => work(attempt).then(() => attempt.perform({ ...stay, request: "welcome", ifDiffers }));
+    await assert.rejects(ledger.run(step, repeating), { code: "unmet" });
   });
 }
 

@@ -59,7 +59,7 @@ test("a model is told what is in the way", async () => {
   await ledger.run(step, async (attempt) => {
     await book({ ...may, cents: 60, card: "4242x" });
     assert.match(await book({ ...may, cents: 10 }), /already met in another way.*\n- <data>lodging<\/data> from 2030-05-03 until 2030-05-06/);
-    await assert.rejects(tool({ ...may, cents: 10 }), (error) => !inspect(error, { getters: true, depth: 9 }).includes("4242x"));
+    await assert.rejects(tool({ ...may, checkOut: "2030-05-09", cents: 10 }), (error) => !inspect(error, { getters: true, depth: 9 }).includes("4242x"));
     assert.match(await book({ ...may, checkOut: "2030-05-09", cents: 10 }), /^Not done: it conflicts .*\n- <data>lodging/);
     assert.match(await book({ ...june, cents: 60 }), /something cheaper/);
     assert.match(await full(june), /It is safe .* Its reason: <data>sold out<\/data>/);

@@ -8,7 +8,7 @@ from kit import Shop, child, cli, control, die, name, outcome, play, serving, sh
 MAIL, HOLDERS = Shop("mail"), [f"holder-{n}" for n in range(10)]
 
 
-@il.protect(provider=MAIL.name, intent=lambda holder: il.Intent("mail", holder), in_loop=True)
+@il.protect(provider=MAIL.name, intent=lambda holder: il.Intent("mail", holder))
 def send(grant, event, holder):
     return MAIL.act(grant.token, f"{event}/{holder}")
 
@@ -32,7 +32,7 @@ def mails(event):
 
 
 def main():
-    ledger = serving(MAIL.provider(cancel=None, nothing_to_undo=True))
+    ledger = serving(MAIL.provider(cancel=None, nothing_to_undo=True, if_left_out="keep"))
     for event in "same", "fewer":
         child(crash, event).wait()
     told = announce(ledger, "same", HOLDERS)

@@ -37,6 +37,8 @@ from ._one_call import AsyncStep as AsyncStep
 from ._one_call import Step as Step
 from ._options import EffectOptions as EffectOptions
 from ._options import Item as Item
+from ._options import Keyed as Keyed
+from ._options import OutsideSale as OutsideSale
 from ._protect import protect as protect
 from ._provider import Finding as Finding
 from ._provider import Provider as Provider

@@ -27,6 +27,8 @@ class FeedEvent:
     budget: str
     pending: bool
     loose_ends: list[str]
+    assumed_by: str
+    """Empty unless the claim is assumed."""
     entry: Entry | None
     """The money that moved, if any did."""
     actor: str
@@ -54,6 +56,7 @@ def _event(m: feed_pb.FeedEvent) -> FeedEvent:
         kind=word(m.kind),
         at=m.at_ms / 1000,
         state=word(m.state),
+        assumed_by=m.assumed_by,
         loose_ends=[word(end) for end in m.loose_ends],
         entry=_entry(m) if m.paid or m.held else None,
         reason=word(m.reason),

@@ -130,6 +130,10 @@ class Claim(HasPart):
         """No check may repeat its call: a clock was seen to be wrong, or it was open at a restore."""
         self.pending = message.pending
         """The provider has accepted the call, and its result is still to come."""
+        self.assumed, self.assumed_by = message.assumed, message.assumed_by
+        """Nobody knows whether its call was made. It counts as made, by the order of the key with that name."""
+        self.no_check = message.no_check
+        """It is in doubt, and its provider's worker cannot ask, so it waits for a person."""
         self.unfounded = message.unfounded
         """An effect that it needs has gone."""
         self.ended = message.ended
@@ -263,6 +267,10 @@ class Performed:
     @property
     def pending(self) -> bool:
         return self.claim.pending
+
+    @property
+    def assumed(self) -> bool:
+        return self.claim.assumed
 
 
 @dataclass(frozen=True)

@@ -91,6 +91,9 @@ def opaque(_: Claim) -> Finding:
     return Finding("unknown")
 
 
+vars(opaque)["traits"] = Traits(opaque=True)
+
+
 def _ready(check: Chore, **traits: Any) -> Chore:
     vars(check)["traits"] = Traits(heeds_search_only=True, **traits)
     return check

@@ -4,7 +4,7 @@ import asyncio
 import time
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from ..errors import Conflict, LedgerError, NeedsUnmet, Refused, Stale, Unavailable, Unresolved
+from ..errors import Conflict, Invalid, LedgerError, NeedsUnmet, Refused, Stale, Unavailable, Unresolved
 from .attempt import UNANSWERED, AttemptState
 from .cluster import R
 from .ids import new_id
@@ -12,6 +12,9 @@ from .resolve import clear
 from .scope import GRACE, Scope, spawn
 
 Request = pb.ClaimRequest | pb.ClaimAllRequest
+
+_ORDER_LEVEL = 7
+"""The first at which every node heeds a claim's `after`."""
 
 
 class _Asker:
@@ -66,6 +69,8 @@ def take_early_grant(a: AttemptState, scope: Scope, request: pb.ClaimRequest) ->
 async def claim(a: AttemptState, scope: Scope, request: Request) -> list[pb.ClaimResponse]:
     """For each claim, returns a grant that is taken for this flight's call, or the effect that it is handed."""
     asker, disowned, members = _Asker(a, scope), -1, _members(request)
+    if a.begun.level < _ORDER_LEVEL and not a.observed and any(member.after for member in members):
+        raise Invalid(f"after needs cluster level {_ORDER_LEVEL}, so upgrade every node first")
     # The ledger may have taken an equal amendment that went unanswered for the repeat of an earlier attempt's.
     # Under a new id it would grant this one as a second.
     amendment = _amendment(members[0])

@@ -55,10 +55,12 @@ class Wait:
             return
         elapsed = self._elapsed()
         in_doubt = {c.token for c in refusal.claims if c.state == "in_doubt" and isinstance(refusal, Unresolved)}
-        if self._limit and in_doubt and (elapsed >= self._limit or in_doubt & self._parked):
+        no_check = any(c.no_check for c in refusal.claims)
+        if self._limit and in_doubt and (elapsed >= self._limit or in_doubt & self._parked or no_check):
             self._parked |= in_doubt
-            hint = "If no check can decide it, a person must: see intentledger claims"
-            raise Parked(f"parked: {refusal}. {hint}", refusal.claims) from None
+            hint = "Its provider has no check, so" if no_check else "If no check can decide it,"
+            why = f"parked: {refusal}. {hint} a person must settle it: see intentledger claims"
+            raise Parked(why, refusal.claims) from None
         if elapsed >= self._limit:
             raise refusal
         await self.scope.wait(asyncio.sleep(min(self._round + MIN_ROUND, self._limit) - elapsed))

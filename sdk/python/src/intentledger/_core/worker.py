@@ -15,10 +15,9 @@ from typing import Any
 from .._clock import now
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._model import Claim
-from .._provider import Finding, Provider, finding_message, remember, traits_of
+from .._provider import Finding, Provider, can_check, finding_message, remember, traits_of
 from .._tracing import ChoreSpans
 from .._values import MAX_PAYLOAD
-from ..checks import opaque
 from ..errors import Invalid, LedgerError, NotFound, Unavailable
 from .cluster import Cluster
 from .scope import GRACE, in_thread, spawn
@@ -174,7 +173,7 @@ class Server:
                 self._warn(f"the answer about {claim.token} does not fit", e)
                 finding = finding_message(claim.task, claim.token, Finding("unknown"))
             finding.chore_id, finding.stamped_in_future = chore.id, claim.claimed_at > present
-            finding.no_check = checking and p.check_batch is None and p.check in (None, opaque)
+            finding.no_check = checking and not can_check(p)
             findings.append(finding)
         return findings
 

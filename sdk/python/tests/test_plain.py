@@ -1,0 +1,75 @@
+"""Effects that are not sales: mails with no check, mere order, and the refund of a sale from outside."""
+
+import time
+
+import pytest
+
+import intentledger as il
+
+SALE = il.Intent("payment")
+
+
+def mailer(provider, sent, **options):
+    @il.protect(provider=provider, intent=lambda who: il.Intent("mail", who), name="mail", **options)
+    def mail(grant, who):
+        sent.append(who)
+        if who == "unclear":
+            raise TimeoutError
+        return "sent"
+
+    return mail
+
+
+def test_an_unclear_mail_is_assumed_and_holds_nothing_up(ledger, task):
+    ledger.set_provider(provider := il.Provider(task, nothing_to_undo=True, if_unknown="assume_done"))
+    mail = mailer(provider, sent := [])
+    assert ledger.run(task, "notify", lambda _: [mail("unclear"), mail("bob")]) == [None, "sent"]
+    unclear, clear = ledger.standing(task).effects
+    assert (sent, unclear.assumed, bool(unclear.assumed_by), clear.assumed) == (["unclear", "bob"], True, True, False)
+    assert ledger.get_task(task).open == []
+
+
+def test_with_no_order_the_caller_hears_at_once_that_a_person_must_decide(ledger, task):
+    ledger.set_provider(provider := il.Provider(task))
+    began = time.monotonic()
+    with ledger.serve(provider), pytest.raises(il.Parked, match="has no check"):
+        ledger.run(task, "notify", lambda _: mailer(provider, [])("unclear"), patience=600)
+    assert time.monotonic() - began < 60
+
+
+def test_an_order_is_refused_beside_a_check_or_a_cancel():
+    il.Provider("mail", if_unknown="assume_done", check=il.checks.opaque)
+    for settings in dict(if_unknown="assume_done", check=print), dict(if_unknown="again"), dict(if_left_out="keep"):
+        with pytest.raises(il.Invalid):
+            il.Provider("mail", **settings)
+
+
+def test_a_retry_may_leave_a_mail_out_and_is_listed_if_it_sends_another(ledger, task):
+    ledger.set_provider(provider := il.Provider(task, nothing_to_undo=True, if_left_out="keep"))
+    mail = mailer(provider, sent := [])
+    with ledger.begin(task, "notify"):
+        mail("ann")
+    ledger.run(task, "notify", lambda _: mail("anne"))
+    assert (sent, [claim.loose_ends for claim in ledger.get_task(task).open]) == (["ann", "anne"], [["left_out"]])
+
+
+def test_a_mail_comes_after_the_refund_of_an_outside_sale(ledger, task):
+    ledger.set_provider(provider := il.Provider(task))
+    mail = mailer(provider, sent := [], after=[il.Keyed(SALE, "case-1")])
+
+    def sale(order):
+        return il.OutsideSale(order, 100)
+
+    @il.protect(
+        provider=provider, intent=SALE, purpose="refund", key="case-1", currency="usd", amount=30, outside_sale=sale
+    )
+    def refund(grant, order):
+        return f"{grant.amount} of {grant.sale_receipt}"
+
+    def work(_):
+        with pytest.raises(il.NeedsUnmet):
+            mail("ann")
+        return [refund("ch_1"), mail("ann")]
+
+    assert ledger.run(task, "support", work) == ["30 of ch_1", "sent"]
+    assert (sent, ledger.standing(task).totals["payment"], ledger.get_task(task).open) == (["ann"], 70, [])
