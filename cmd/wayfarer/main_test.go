@@ -166,6 +166,14 @@ func TestLoopsAndRollbacksLoseNoItem(t *testing.T) {
 	}
 }
 
+func TestOnlyAssumedMailsAreLost(t *testing.T) {
+	t.Parallel()
+	o := run(t, "testdata/mails.json", "--random-faults", "2s")
+	if o.mustBeClean(t); o.Drawn.Assumed == 0 || o.ParkedSteps > 0 {
+		t.Error(o.output)
+	}
+}
+
 func TestTripsThatShareCardsAndTravellers(t *testing.T) {
 	t.Parallel()
 	o := run(t, "testdata/accounts.json", "--random-faults", "2s")

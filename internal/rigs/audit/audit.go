@@ -22,6 +22,8 @@ import (
 type Provider struct {
 	Name           string
 	Lookup, Opaque bool
+	// Assumes is its owner's order that a call in doubt counts as made.
+	Assumes bool
 }
 
 // Options configure an Auditor.
@@ -169,6 +171,9 @@ func sealOf(list []Entry) seal {
 		rest[16] = byte(e.GaveWay) << 1
 		if e.Compensation {
 			rest[16] |= 1
+		}
+		if e.assumed() {
+			rest[16] |= 1 << 7
 		}
 		_, _ = h.Write(b[:])
 	}

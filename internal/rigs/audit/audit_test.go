@@ -19,11 +19,12 @@ const (
 	air = iota
 	agency
 	guesthouse
+	post
 )
 
 func options() audit.Options {
 	return audit.Options{
-		Providers: []audit.Provider{{Name: "air"}, {Name: "agency", Lookup: true}, {Name: "guesthouse", Opaque: true}},
+		Providers: []audit.Provider{{Name: "air"}, {Name: "agency", Lookup: true}, {Name: "guesthouse", Opaque: true}, {Name: "post", Opaque: true, Assumes: true}},
 		TaskName:  func(n uint32) string { return fmt.Sprint("trip-", n) },
 		To:        time.Hour,
 	}

@@ -120,7 +120,7 @@ func (j *judge) checkLost(f *Final) {
 	}
 	for _, c := range j.claims {
 		switch {
-		case !c.committed():
+		case !c.committed(), c.assumed && len(c.bookings) == 0:
 		case len(c.bookings) == 0:
 			j.find(Lost, stepsOf(c), "%s is committed, but no provider ever acted on it", c.token)
 		case !c.standing() && c.bookings[0].failed:
@@ -138,7 +138,8 @@ func (j *judge) checkLost(f *Final) {
 // checkRelied finds an item that a finished step has gone without, as a loop may without one that was declined.
 func (j *judge) checkRelied() {
 	for _, e := range j.relied {
-		if !slices.ContainsFunc(j.bookings, func(b *booking) bool { return b.intent == e.Intent && b.standing() }) {
+		assumed := slices.ContainsFunc(j.list, func(listed Entry) bool { return listed.Assumed == e.Intent })
+		if !assumed && !slices.ContainsFunc(j.bookings, func(b *booking) bool { return b.intent == e.Intent && b.standing() }) {
 			j.find(Lost, []Step{e.Step}, "step %s is done, but its item %s does not stand", e.Step, e.Intent)
 		}
 	}

@@ -182,7 +182,11 @@ type Entry struct {
 	Sum          uint64 `json:"sum,omitzero,string"`
 	// GaveWay is Amended or Cancelling in the entry before a successor's commit, which has neither too.
 	GaveWay State `json:"gave_way,omitzero"`
+	// Assumed is the intent of a commit whose record says that nobody knows whether its call was made. It has no Sum.
+	Assumed Intent `json:"assumed,omitzero"`
 }
+
+func (e Entry) assumed() bool { return e.Assumed != Intent{} }
 
 func (e Entry) commit() bool { return !e.Compensation && e.GaveWay == NoState }
 

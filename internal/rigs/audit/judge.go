@@ -70,6 +70,7 @@ type claim struct {
 	uncommittedAtEpoch uint64
 	declined, missed   bool
 	listed, unlisted   bool // a read showed its commit; its compensation
+	assumed            bool // by that read
 }
 
 type booking struct {
@@ -239,6 +240,7 @@ func (j *judge) decide(f *Final) *judge {
 	for _, e := range j.list {
 		c := j.claim(e.Token)
 		c.listed, c.unlisted = c.listed || e.commit(), c.unlisted || e.Compensation
+		c.assumed = c.assumed || e.assumed()
 	}
 	j.followSuccessions()
 	if !j.opt.NoLedger {
@@ -277,7 +279,9 @@ func (j *judge) count(open map[Token]OpenClaim) {
 	}
 	for _, c := range j.claims {
 		_, unsettled := open[c.token]
-		if c.seen[Void] || c.granted && len(c.bookings) == 0 && !unsettled {
+		if c.assumed {
+			j.tally.Assumed++
+		} else if c.seen[Void] || c.granted && len(c.bookings) == 0 && !unsettled {
 			j.tally.Voided++
 		}
 		if c.committed() && c.standing() && !slices.ContainsFunc(c.requests, func(r request) bool { return r.what == Commit && r.mayHaveLanded() }) {
@@ -306,7 +310,8 @@ func (j *judge) onlyList() ([]Entry, bool) {
 		if len(c.bookings) != 1 || len(c.requests) != 1 || len(c.seqs) != 1 || c.seqs[0] > uint64(len(list)) || c.cancelSince != never {
 			return nil, false
 		}
-		if c.bookings[0].finalAt == never {
+		mayBeAssumed := j.opt.Providers[c.bookings[0].provider].Assumes && (c.requests[0].what != Commit || c.requests[0].outcome != OK)
+		if c.bookings[0].finalAt == never || mayBeAssumed {
 			return nil, false
 		}
 		list[c.seqs[0]-1] = Entry{Token: c.token, Epoch: c.requests[0].epoch, Sum: c.bookings[0].sum}

@@ -99,6 +99,10 @@ func (j *judge) commitWindow(c *claim, e Entry, seq uint64, repeated bool) (w wi
 	switch {
 	case repeated:
 		return w, "it is in an earlier place too"
+	case e.assumed() && c.granted && !j.opt.Providers[c.provider].Assumes:
+		return w, "it is assumed, and its provider has no such order"
+	case e.assumed():
+		return window{0, w.latest}, ""
 	case w.earliest == never:
 		return w, fmt.Sprintf("no commit or adoption of it by epoch %d can have landed", e.Epoch)
 	case made < 0:
@@ -114,6 +118,8 @@ func compensationWindow(c *claim, followsCommit bool) (w window, wrong string) {
 	switch {
 	case !followsCommit:
 		return w, "that compensation follows no standing commit"
+	case c.assumed && len(c.bookings) == 0: // Its caller may have said late that it made no call.
+		return window{0, c.compensatedAt}, ""
 	case len(c.bookings) > 0 && c.bookings[0].failed:
 		return window{c.bookings[0].undoneAt, c.compensatedAt}, ""
 	case c.cancelSince == never:

@@ -18,7 +18,7 @@ const (
 	// Effects standing at the end that are not committed, were said to be cancelled, or are a token's second; unless they belong
 	// to a parked step.
 	Strays
-	// Commits that are not listed at the end, were never made, were cancelled unasked or before their swap was final, or have
+	// Commits that are not listed at the end, were never made and do not say "assumed", were cancelled unasked or before their swap was final, or have
 	// failed and are still listed; items that a finished loop lacks; and epochs granted as if an acknowledged Begin or Finish had not happened.
 	Lost
 	// Effects that took the standing amounts above the budget.
@@ -63,7 +63,7 @@ type Tally struct {
 
 	Booked, Adopted, Compensated, Voided, FencedCommits, ParkedSteps int64
 	Kept                                                             int64 // committed between From and To, and never cancelled
-	Swapped, Amended, Ended                                          int64
+	Swapped, Amended, Ended, Assumed                                 int64
 	Holds, Captures, Refunds                                         int64
 	// ListedTrips are those of PaidTrips whose money is wrong, as the ledger openly says.
 	PaidTrips, ListedTrips int64
@@ -86,6 +86,7 @@ func (t *Tally) add(u *Tally) {
 	t.Swapped += u.Swapped
 	t.Amended += u.Amended
 	t.Ended += u.Ended
+	t.Assumed += u.Assumed
 	t.Holds += u.Holds
 	t.Captures += u.Captures
 	t.Refunds += u.Refunds

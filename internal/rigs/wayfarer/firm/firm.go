@@ -88,7 +88,7 @@ func New(w *workload.Workload, o Options, prefix string, fail func(error)) *Firm
 	f := &Firm{Options: o, Meter: report.NewMeter(len(w.Shapes), w.Warmup), w: w, planner: plan.New(w), prefix: prefix, fail: fail, wholeTrips: w.HasWholeTrips()}
 	var known []audit.Provider
 	for i, spec := range w.Providers {
-		known = append(known, audit.Provider{Name: spec.Name, Lookup: spec.Kind == workload.Lookup, Opaque: spec.Kind == workload.Opaque})
+		known = append(known, audit.Provider{Name: spec.Name, Lookup: spec.Kind == workload.Lookup, Opaque: spec.Kind == workload.Opaque, Assumes: spec.AssumesDone})
 		f.names = append(f.names, prefix+spec.Name)
 		f.providers = append(f.providers, provider.New(spec, dice.Dice(w.Seed).Fork(forProviders, uint64(i)), func(task uint32, id provider.ID) {
 			f.audit.Record(task, audit.Event{What: audit.Undone, At: f.Now(), Provider: i, Booking: uint64(id)})

@@ -46,7 +46,7 @@ func (f *Firm) undecidable(c *client.Claim) bool {
 	}
 	_, unread := f.parked.unread.Load(c.Token)
 	kind := f.providers[i].Kind
-	return kind == workload.Opaque || kind == workload.Lookup && (f.lateCallBound(i) == 0 || unread && c.TokenUnread)
+	return kind == workload.Opaque && !f.providers[i].AssumesDone || kind == workload.Lookup && (f.lateCallBound(i) == 0 || unread && c.TokenUnread)
 }
 
 func (f *Firm) park(a *attempt) {

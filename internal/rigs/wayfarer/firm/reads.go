@@ -100,6 +100,8 @@ func entryOf(e *v1.Effect, task string, seq uint64) audit.Entry {
 		entry.Compensation = true
 	case stateOf(c) == audit.Amended, stateOf(c) == audit.Cancelling:
 		entry.GaveWay = stateOf(c)
+	case stateOf(c) == audit.Committed && c.Assumed:
+		entry.Epoch, entry.Assumed = c.CommitEpoch, intentOf(c.Intent)
 	case stateOf(c) == audit.Committed:
 		entry.Epoch, entry.Sum = c.CommitEpoch, sum(c.Provider, intentOf(c.Intent), c.Amount, c.Request, c.Receipt)
 	}

@@ -185,7 +185,7 @@ func (f *Firm) fill(r *report.Report, result audit.Result) {
 	r.Drawn = report.Drawn{
 		Crashes: f.counts.crashes.Load(), Pauses: f.counts.pauses.Load(), Redelivered: f.counts.redelivered.Load(), OverBudget: f.counts.overBudget.Load(),
 		Adopted: result.Adopted, Compensated: result.Compensated, Voided: result.Voided, FencedCommits: result.FencedCommits,
-		Swapped: result.Swapped, Amended: result.Amended, Unfounded: f.counts.unfounded.Load(), Ended: result.Ended,
+		Swapped: result.Swapped, Amended: result.Amended, Unfounded: f.counts.unfounded.Load(), Ended: result.Ended, Assumed: result.Assumed,
 		Holds: result.Holds, Captures: result.Captures, Refunds: result.Refunds, HeldByOthers: f.counts.heldByOthers.Load(),
 	}
 

@@ -75,10 +75,14 @@ func (p *Planner) Shape(number uint32) int {
 func drawAmount(d *dice.Dice) int64 { return int64(d.Between(50, 150)) }
 
 func (p *Planner) want(shape *workload.Shape, intent audit.Intent, d *dice.Dice) Want {
-	return Want{
+	w := Want{
 		Intent: intent, Provider: d.Weighted(p.providerWeights, -1), Amount: drawAmount(d),
 		RequestBytes: shape.RequestBytes.Draw(d), ResultBytes: shape.ResultBytes.Draw(d),
 	}
+	if p.w.Providers[w.Provider].AssumesDone { // Money is never assumed.
+		w.Amount = 0
+	}
+	return w
 }
 
 // Trip plans a trip. Each planned effect has a slot number that is unique in its task, even

@@ -136,6 +136,7 @@ func (d *Drawn) add(s Drawn) {
 	d.Amended += s.Amended
 	d.Unfounded += s.Unfounded
 	d.Ended += s.Ended
+	d.Assumed += s.Assumed
 	d.Adopted += s.Adopted
 	d.Compensated += s.Compensated
 	d.Voided += s.Voided

@@ -132,6 +132,7 @@ type Drawn struct {
 	Amended       int64 `json:"amended"`
 	Unfounded     int64 `json:"unfounded"` // finishes refused as that
 	Ended         int64 `json:"ended"`     // pending effects that failed
+	Assumed       int64 `json:"assumed"`
 }
 
 // Generator says whether the figures can be trusted.

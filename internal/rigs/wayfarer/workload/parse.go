@@ -89,6 +89,11 @@ func (w *Workload) read(o *object) {
 	if hasPlainSteps && (w.HasWholeTrips() || w.Sharing.Cards+w.Sharing.TripsPerTraveller > 0) {
 		o.reject("trips", "loop and rollback cannot go with pay, change, pending or accounts, which may take an item away")
 	}
+	changesEffects := w.HasWholeTrips() || w.Diverge != Diverge{} || w.Sharing.Cards+w.Sharing.TripsPerTraveller > 0 ||
+		slices.ContainsFunc(w.Shapes, func(s Shape) bool { return s.Budget+s.Rollback > 0 })
+	if changesEffects && slices.ContainsFunc(w.Providers, func(p Provider) bool { return p.AssumesDone }) {
+		o.reject("providers", "assume_done cannot go with pay, change, pending, accounts, budget, rollback or diverge, which need an amount or a receipt")
+	}
 	o.child("crash", w.Crash.read)
 	o.child("pause", func(o *object) {
 		w.Pause.read(o)
@@ -196,12 +201,16 @@ func (w *Workload) readProvider(o *object) {
 		Delay:      o.chance("delay", 0),
 		DelayFor:   o.millis("delay_ms", 1000),
 
+		AssumesDone:   choice(o, "if_unknown", "ask", "ask", "assume_done") == "assume_done",
 		PendingChance: o.chance("pending", 0),
 		PendingFor:    o.millis("pending_ms", 1000),
 		PendingFails:  o.chance("pending_fails", 0),
 	}
 	if p.Lag.High > 0 && p.Kind != Lookup {
 		o.reject("lag_ms", "only a %q provider lags, and this one is %q", Lookup, p.Kind)
+	}
+	if p.AssumesDone && p.Kind != Opaque {
+		o.reject("if_unknown", "only an %q provider's calls are assumed, and this one is %q", Opaque, p.Kind)
 	}
 	if p.FailBefore+p.FailAfter+p.Delay > 1+1e-9 {
 		o.reject("fail_before", "with fail_after (%v) and delay (%v) the chances add up to more than 1", p.FailAfter, p.Delay)

@@ -92,6 +92,7 @@ type Provider struct {
 	Call, Check, Lag             Times
 	Batch, Capacity              int
 	Refuse                       bool // when full; otherwise it queues
+	AssumesDone                  bool
 	FailBefore, FailAfter, Delay float64
 	DelayFor                     Times
 	PendingChance, PendingFails  float64
