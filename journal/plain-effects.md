@@ -52,6 +52,7 @@ A sale that has gone is never imported again, or it could be refunded twice.
 | --- | --- |
 | [The exhaustive check](exhaustive-check.md) | The menu `plain`, and two more styles of loop. No wrong run at three calls, of half of the programs. |
 | The simulator | *Complaints,* from seed 51,000,000,000, with their own audit of the providers' books. 600 seeds were clean, with 5,721 tasks and 4,408 assumed mails, of which 2,492 never came. |
+| Wayfarer | A provider may have the order to assume. The audit excuses a lost call only if its record says "assumed". |
 | Planted bugs | Three, in `test/planted/plain.go` |
 
 ## Wrong guesses
@@ -63,6 +64,6 @@ A sale that has gone is never imported again, or it could be refunded twice.
 
 ## What is left
 
-- Wayfarer's trips have no plain effects, so only the simulator audits them under faults.
-- An outside sale's id is not compared between tasks.
+- Wayfarer's stubs use no `if_left_out`, `after` or `outside_sale`.
+- An outside sale's id is not compared between tasks, nor beyond a task's latest 1,000 effects.
 - At most 64 effects that one step left out are listed.

@@ -18,11 +18,11 @@ func (s *scene) assume(provider int) {
 
 func TestAssumedCalls(t *testing.T) {
 	judgeAll(t, map[string]verdict{
-		"an assumed call that never came": {play: func(s *scene) { s.assume(post) }, want: counts{}},
+		"an assumed call that never came": {play: func(s *scene) { s.assume(post) }},
 		"an assumed call that comes late": {play: func(s *scene) {
 			s.assume(post)
 			s.book("A", post, mail, true)
-		}, want: counts{}},
+		}},
 		"assumed with no order": {play: func(s *scene) { s.assume(guesthouse) }, want: counts{audit.NonlinearizableReads: 1}},
 		"assumed, and sent again": {play: func(s *scene) {
 			s.book("A", post, mail, false)

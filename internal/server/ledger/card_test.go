@@ -91,7 +91,7 @@ func (trip *cardTrip) do(format string, args ...any) (result *v1.Result) {
 			}
 			if r, isGroup := request.(*v1.ClaimAllRequest); isGroup {
 				for i, member := range w.members() {
-					r.Claims[i].Accounts = member.list("accounts")
+					r.Claims[i].Accounts, r.Claims[i].Exclusive = member.list("accounts"), member.has("exclusive")
 				}
 			}
 			outcome := trip.Apply(command(trip.tb, request), trip.nowMs, true)
@@ -153,6 +153,16 @@ func TestAStayKeepsItsExclusiveNights(t *testing.T) {
 		if trip.nights["1:4"] != 1 || trip.nights["2:5"] != 0 {
 			t.Errorf("it holds %v:\n%s", trip.nights, strings.Join(trip.log, "\n"))
 		}
+	}
+}
+
+func TestAGroupWaitsWholeForAnExclusiveRepeat(t *testing.T) {
+	t.Parallel()
+	const room = " room subject=ann span=1:4 for=book amount=300 if=refuse"
+	trip := newCardTrip(t)
+	trip.do("begin s a; claim s/1 R%s; commit s/1 R finish; begin night a; claim night/1 N room subject=ann for=add key=n amount=40; begin t a", room)
+	if got := verdict(trip.do("group t/1 F flight subject=ann for=book amount=100 + S%s exclusive", room)); got != "UNRESOLVED" {
+		t.Errorf("it got %s:\n%s", got, strings.Join(trip.log, "\n"))
 	}
 }
 

@@ -80,7 +80,7 @@ func (t rulebook) answersCall(part *claim, r *v1.ClaimRequest, step string) bool
 	}
 	payload = payload || t.mayHoldGuesses() || part.origin == importedWithoutRequest
 	if followsUp(r) {
-		isOfSale := !t.isForAnotherSale(part, r)
+		isOfSale := !t.isForAnotherSale(part, r) && !t.isOtherSale(part, r.OutsideSale)
 		if unpriced { // Its request stands for its amount. A follow-up that is handed another step's may word that otherwise.
 			return isOfSale && part.hasKey(r.Terms) && (payload || part.stepName != step)
 		}

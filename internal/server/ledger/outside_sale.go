@@ -16,7 +16,7 @@ func (x *call) importOutsideSales(op *v1.Op) (result *v1.Result, waits bool) {
 			continue
 		}
 		// A sale that has gone must not come back to be refunded once more.
-		if wanted := slotOf(r.Intent); len(x.firstHolders(&wanted, 1)) > 0 || x.lastGone(&wanted) != nil {
+		if wanted := slotOf(r.Intent); len(x.firstHolders(&wanted, 1)) > 0 || x.lastGone(&wanted) != nil || x.saleElsewhere(r) != nil {
 			continue
 		}
 		x.bringsSale = true
@@ -38,11 +38,34 @@ func (t rulebook) isOtherSale(sale *claim, brought *v1.OutsideSale) bool {
 		return false
 	}
 	first := t.firstPart(sale)
-	receipts := [][]byte{t.payload(first.receipt), brought.Receipt}
-	if ids := [][]byte{idIn(receipts[0]), idIn(receipts[1])}; !slices.ContainsFunc(ids, func(id []byte) bool { return len(id) == 0 }) {
-		receipts = ids
+	return !sameID(t.payload(first.receipt), brought.Receipt) || first.imported() && first.amount != brought.Amount
+}
+
+// sameID compares whole receipts if either has no id.
+func sameID(a, b []byte) bool {
+	if idOfA, idOfB := idIn(a), idIn(b); len(idOfA) > 0 && len(idOfB) > 0 {
+		return bytes.Equal(idOfA, idOfB)
 	}
-	return !bytes.Equal(receipts[0], receipts[1]) || first.imported() && first.amount != brought.Amount
+	return bytes.Equal(a, b)
+}
+
+// searchedForSale is how many of a task's latest effects saleElsewhere reads.
+const searchedForSale = 1000
+
+// saleElsewhere finds the sale that a refund has brought in another slot of the task, where it may have been refunded already.
+func (t rulebook) saleElsewhere(r *v1.ClaimRequest) *claim {
+	if r.OutsideSale == nil {
+		return nil
+	}
+	wanted := slotOf(r.Intent)
+	for _, at := range t.effectsAfter(t.lastEffect-min(t.lastEffect, searchedForSale), searchedForSale) {
+		c := t.claimAsOf(at)
+		paid := slices.Contains([]v1.Purpose{purposeCharge, purposeHold, purposeCapture}, c.purpose())
+		if paid && c.provider == r.Provider && !c.overlaps(&wanted) && sameID(t.payload(c.receipt), r.OutsideSale.Receipt) {
+			return t.claimAt(c.at)
+		}
+	}
+	return nil
 }
 
 const otherSaleInSlot = "the slot's sale has another id or amount than outside_sale; give each sale its own subject, or leave outside_sale out to refund this one"

@@ -32,7 +32,8 @@ def test_an_unclear_mail_is_assumed_and_holds_nothing_up(ledger, task):
 def test_with_no_order_the_caller_hears_at_once_that_a_person_must_decide(ledger, task):
     ledger.set_provider(provider := il.Provider(task))
     began = time.monotonic()
-    with ledger.serve(provider), pytest.raises(il.Parked, match="has no check"):
+    ledger.serve(provider)
+    with pytest.raises(il.Parked, match="has no check"):
         ledger.run(task, "notify", lambda _: mailer(provider, [])("unclear"), patience=600)
     assert time.monotonic() - began < 60
 
