@@ -49,4 +49,6 @@ The string has 285 kB. A thread now takes its first message after 117 to 128 ms,
 `.ci/packages` builds this machine's platform, and `.ci/sweeps release` builds all. Both then work outside the checkout: the README's program runs from the wheel with only the virtual environment on the PATH,
 three bundles run after `node_modules` has been deleted, skopeo unpacks the image, and a node serves in it under `chroot` as its own user. For the other platforms, pip and skopeo must pick a file that holds that platform's program.
 
+The whole release took 6 minutes and 23 core-minutes with a cold cache for four platforms, and one platform takes about a minute.
+
 Not tried: any program but Linux on amd64, a container engine, the Dockerfile, and the workflow, which only actionlint has read.
