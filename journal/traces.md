@@ -69,4 +69,4 @@ was faster than "off", so I take it for the host or the fixed order of the runs.
 - The Go SDK sent Begin under the caller's span and not its own, since it threw that span's context away. The test of parents found it.
 - A check was meant to run in no caller's trace, and a TypeScript test said so. It now demands the claim's span, and still none of the baggage of the caller that began to serve.
 
-Not tried: a real collector or viewer, TLS to the collector, the spans of a queue, of accounts and of an outage, and a cancel's span.
+Not tried: a real collector or viewer, TLS to the collector, the spans of a queue and of an outage, and a cancel's span.

@@ -247,3 +247,17 @@ func TestAMistakenCollectorIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAClaimsWaitForItsAccountHasASpan(t *testing.T) {
+	t.Parallel()
+	a := newApp(t, 3, client.Stream)
+	_, err := a.SetAccount(t.Context(), "card", client.AccountSettings{Limit: 500, Currency: "usd"})
+	must(t, err)
+	ctx, id := a.request()
+	_, err = a.Perform(ctx, client.Step{Task: "order-1", Name: "pay"}, client.Effect{
+		Intent: &client.Intent{Kind: "payment"}, Provider: "payments", Request: []byte("300"), Purpose: client.Charge, Amount: 300, Currency: "usd", Accounts: []string{"card"},
+		Call: func(context.Context, *client.Grant) ([]byte, error) { return []byte("paid"), nil },
+	})
+	must(t, err)
+	a.parentOf(a.named(id, "node.accounts")).want(t, "provider", "payments", "outcome", "ok")
+}
