@@ -1,9 +1,11 @@
 package memory
 
 import (
+	"bytes"
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
 )
 
 func TestOneLookAtTheHeapBringsOneCollectionAndLeavesTheSettings(t *testing.T) {
@@ -25,4 +27,32 @@ func TestOneLookAtTheHeapBringsOneCollectionAndLeavesTheSettings(t *testing.T) {
 	if now, left := runtime.GOMAXPROCS(0), debug.SetGCPercent(percent); now != processors || left != percent {
 		t.Errorf("it left %d of %d processors, and a percentage of %d", now, processors, left)
 	}
+}
+
+var sink []byte
+
+func TestAnEarlyCollectionGivesNoRoomBack(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	live := make([]byte, 32*mib)
+	debug.FreeOSMemory()
+	fill := func(percent uint64) heap {
+		h := readHeap()
+		for ; 100*h.objects < percent*h.goal; h = readHeap() {
+			for range 128 {
+				sink = bytes.Repeat([]byte{1}, 8<<10)
+			}
+		}
+		return h
+	}
+	collect(fill(65))
+	time.Sleep(100 * time.Millisecond) // For the sweep.
+	full := readHeap()
+	for range 2 { // The runtime spares what was in use just before.
+		collect(fill(30))
+		time.Sleep(500 * time.Millisecond)
+	}
+	if now := readHeap(); now.held < full.held*3/4 {
+		t.Errorf("the heap went from %d MiB to %d", full.held/mib, now.held/mib)
+	}
+	runtime.KeepAlive(live)
 }

@@ -152,11 +152,8 @@ func readHeap() heap {
 		{Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/gc/heap/goal:bytes"},
 	}
-	filled.Lock()
-	defer filled.Unlock()
 	metrics.Read(samples)
 	value := func(i int) uint64 { return samples[i].Value.Uint64() }
-	filled.others = max(filled.others+filled.bytes, value(1)) - filled.bytes
 	held := value(3) + value(4) + value(5) + value(6)
-	return heap{at: time.Now(), cycles: value(0), allocated: filled.others, live: value(2), stacks: value(3), held: held, objects: value(4), goal: value(7)}
+	return heap{at: time.Now(), cycles: value(0), allocated: value(1), live: value(2), stacks: value(3), held: held, objects: value(4), goal: value(7)}
 }
