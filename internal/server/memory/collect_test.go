@@ -56,3 +56,16 @@ func TestAnEarlyCollectionGivesNoRoomBack(t *testing.T) {
 	}
 	runtime.KeepAlive(live)
 }
+
+func TestAMarkHasRoomToRunEvenIfLittleWasLive(t *testing.T) {
+	const percent = 3000
+	defer debug.SetGCPercent(debug.SetGCPercent(percent))
+	sink = make([]byte, 4*mib)
+	runtime.GC()
+	h := readHeap()
+	h.objects = h.goal / 2
+	startMarking(h) // The heap is not really that large, so nothing starts.
+	if goal := readHeap().goal; goal < h.objects+h.objects/10 || goal > h.objects+h.objects/4 {
+		t.Errorf("a heap of %d MiB is marked with a goal of %d", h.objects/mib, goal/mib)
+	}
+}
