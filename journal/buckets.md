@@ -28,7 +28,7 @@ Some servers ignore the condition, so each run tries a wrong one, and refuses a 
 The delay lets `restore --check` run beside a follower, which a folder's lock forbids.
 
 **Cheap reads.** A block is 128 KiB, which at a round trip of 30 ms is 4 MB/s. An object now fetches its last 64 KiB at once, and 1 MiB ahead when it is read straight on, and a reader starts 16 files at a time, outside the manifest's lock.
-These sizes are reasoned, and were not measured against a distant server. The patrol looks every 15 minutes and not twice a second, since requests and bytes are billed.
+These sizes are reasoned, and no others were measured. The patrol looks every 15 minutes and not twice a second, since requests and bytes are billed.
 
 Uploads go from memory in parts of 8 MiB, each repeated by itself. The library's streaming upload was one call, but cannot outlast an outage, and a temporary file needs a disk that the image lacks.
 
@@ -60,4 +60,18 @@ The program assumes no host. Without a region or an endpoint it fails, and it as
 
 The test of two writers found a mistake of mine. A fenced follower woke, missed a file that its successor had merged away, and called the sound backup damaged. It now reads the manifest before it says so.
 
-Not tried: AWS itself, any other server, the roles of EKS and EC2, the aborting of a killed run's parts (MinIO does not list them by prefix), and a backup of more than 25 MB.
+## A second server, further away
+
+SeaweedFS 4.18 behind a proxy that adds a round trip of 30 ms, with one node of four partitions, all on four cores. These are single runs, on a backup of 547 MB.
+
+| Command | Seconds | MB/s |
+| --- | --: | --: |
+| The first backup | 53 | 10 |
+| A run with nothing new | 25 | 22 |
+| `restore --check`, alone or beside a follower | 7.5 | 73 to 78 |
+| `restore`, with its check, after the follower was killed | 16 | 37 |
+
+A second writer was refused, and a follower under 3,000 steps a second was 0.9 s behind once it had checked the backup. But that check kept its time still for 30 s.
+A run checks one partition at a time, with one request in flight, where `restore --check` takes four. Fetching the next MiB while the last is decoded, and sending a part while the next fills, are the next steps.
+
+Not tried: AWS itself, TLS to a bucket, the roles of EKS and EC2, the aborting of a killed run's parts (MinIO does not list them by prefix), and a backup of more than 600 MB.
