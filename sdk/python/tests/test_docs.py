@@ -33,6 +33,7 @@ def check_page(page, python, folder):
         "docs/sdk.md",
         "docs/frameworks.md",
         "docs/trips.md",
+        "docs/first-agent.md",
         "docs/plain-effects.md",
     ],
 )
