@@ -9,8 +9,8 @@ import (
 // The gap is a share of what a Commit takes. So it costs little while the cluster is quick, and saves the most packets
 // when they are what makes it slow. An operation on a quiet stream leaves at once. See journal/relay.md.
 const (
-	gapsPerCommit = 4
-	longestGap    = 20 * time.Millisecond
+	gapsPerCommit = 2
+	longestGap    = 30 * time.Millisecond
 	// Each Commit moves the estimate by this fraction of the difference.
 	commitsInEstimate = 8
 )
