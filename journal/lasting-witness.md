@@ -62,4 +62,4 @@ Three nodes of one core ran under 2,000 effects a second. The witnesses lay on a
 
 - If both disks are rolled back together by blocks, every byte and birth time agrees. No node can notice that, so the manual says where a witness may lie.
 - A leader that went back with its memory can answer reads until its first write ([RC3](bugs/RC3-snapshots-with-memory.md)).
-- The Helm chart has no second volume for a witness.
+- The chart's volume for a witness has been tried only as plain processes, and not on Kubernetes.

@@ -93,6 +93,36 @@ and a spell of lateness can give proof sooner than that. I had tried the option 
 | SDKs send a late request again through their standby | It takes three SDKs, and adds load when a cluster is slow everywhere. |
 | The sick node refuses clients | One that knows only this address would be shut out. |
 
+## Heavy loss, with the system's timeout
+
+At a loss of 10% the script failed once the shorter timeout was gone. A build that logged the kernel's state of each connection showed why. Within 50 ms both of the node's data connections had lost a packet twice, and stood
+with a window of one packet until TCP's timeout. They did so for most of the time from then on. The meter took such a connection for idle, and left it out of the next nine readings. So the worse the loss, the less evidence came.
+
+These are single runs of `one_sick_node.py fault=loss:10` on a busy host, whose calm p99 was 26 to 37 ms. Each row adds to the one before.
+
+| Design | Found after, s | Leaders gone after, s | p99 of the first five seconds, ms | p99 of 30 s |
+| --- | --: | --: | --- | --: |
+| As it was | 0.9 | 1.8 | 1,171, 938, 922, 137, 185 | 385 |
+| A stalled connection counts as two lost packets in each reading. Followers vote out a leader that reports over 2%. A dismissed worker dials that node again only after 4 to 8 s. | 0.4 | 0.6 | 754, 930, 487, 158, 1,180 | 255; 208 |
+| **Stalls on most links are proof at once. Followers vote from 0.5%. A dismissed worker forgets the node's leaderships.** | 0.16; 0.09 | 0.22; 0.15 | 198, 60, 33, 33, 32; 97, 59, 18, 20, 23 | 40; 39 |
+
+The second design was never committed by itself, and the parts of the third were not timed apart. I had reckoned that a verdict in 0.4 s would do, since it had with the shorter timeout. It does not: 1% of the 30 s is 600 effects, and the node
+serves that many in a second. Two things showed in a log of the workers' slow requests.
+
+- The node reported a share of 1.35% at its verdict, since stalled links send few packets. So nobody voted, and its hand-over took 220 ms to cross.
+- A worker uses a given partition every few seconds. Those that still took the sick node for its leader dialled it again as soon as their pause was over. That was the bad fifth second, and is the likely cause of the quota's late bad seconds too.
+
+A stall counts only if the peer has acknowledged a later packet, which a late or silent peer does not. It must show on over half of the neighbours' links, in two racks, while those neighbours report no loss of their own.
+Whether noisy hosts ever meet all of that is known only from runs on many machines.
+
+## Starved machines in a large cluster
+
+A machine whose host steals its cores does so in spells, and each return after 5 or 20 s cost up to eight moves. Three nodes miss one of their number, and thirty hardly do. So the first absence is now 5 s for each three nodes, and a new spell starts it again.
+No rule can keep the moves under 2% on those hosts without leaving leaders on machines that have lost half their cores: six such machines of thirty hold a fifth of the leaders.
+
+Such a machine also kept a short line of handshakes for as long as it starved. Leases everywhere overran by twice the line's age, up to 15 s, although nobody in it had waited for long.
+A line is served in order until its first has waited a second, so until then the overrun is now twice the longest wait.
+
 ## What is left
 
 The floor is the calm cluster, with two nodes leading in place of three.
