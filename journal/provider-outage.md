@@ -97,10 +97,29 @@ Each is one run of the unchanged script, on six cores of a host that other build
 | With the hand-over below | 2,000; 210 s | 2,350; 6,400 | 15 s | 13; 44 | 0 |
 
 In the runs at 2,000, the bystander's p99 in a typical second went from 10 ms to 14. The worst 30 s were 2.6 and 3.4 times the calm, so the aim of twice is not shown.
-The backlogs are small because half of the generator's retries choose their provider anew. A million waiting steps have not been run.
+The backlogs are small because half of the generator's retries choose their provider anew.
 
 In the last run at 4,000 a node handed its leaders over twice. Each successor granted every claim that waited for it, until 32 had failed, and 6,700 more fell in doubt the first time.
 A hand-over now carries the outage along, which the simulator shows: 143 more calls without it, and under 10 with it. A leader that dies still costs one such burst.
+
+### A million waiting steps
+
+`go run ./bench/stalls outage` tries a million steps at a provider that fails every call, on three nodes of two cores and 768 MiB. In two runs they took 17 and 20 s, and the largest node peaked at 576 and 629 MiB.
+About 2,200 claims fell in doubt. The rest were refused and given back, and then cost only disk. The case does not drain them.
+
+A million claims *in doubt* do not fit. The case `memory`, whose calls report no failure and so begin no outage, had 178,000 taken by nodes of 800 MiB before new tasks were shed ([L201](bugs/L201-rechecks-fill-memory.md)).
+
+### Are the scripts as strict as before?
+
+A model that had not written the generator's changes read them. No limit, rate, duration or seed has changed.
+
+| Change | Verdict |
+| --- | --- |
+| It waits as PROVIDER_DOWN says, and does not count that as a surprise. | The load is gentler than with retries after 5 s, but it is the one that the manual asks for. The verdict comes from a bystander in another program. No script has callers that ignore the time. |
+| It keeps more room for its garbage. | This takes the generator's own pauses out of the figures, and hides none of the ledger's. |
+| It touches that room during the warm-up. | **Looser, on a slow host.** That can run into the calm seconds, and the limit is three times their p99, or 100 ms if that is more. The run above with 78 and 119 ms passed only so. Trust an exit of 0 only with a figure under 100. |
+
+The outage's script never judged the audit or the drain, and its limit of 100 ms is far above twice a calm p99 of 11. [The table of all faults](sick-nodes.md#each-fault-by-script-and-on-the-fleet) therefore gives the figures too.
 
 | What is left | Cost |
 | --- | --- |

@@ -113,12 +113,12 @@ serves that many in a second. Two things showed in a log of the workers' slow re
 - A worker uses a given partition every few seconds. Those that still took the sick node for its leader dialled it again as soon as their pause was over. That was the bad fifth second, and is the likely cause of the quota's late bad seconds too.
 
 A stall counts only if the peer has acknowledged a later packet, which a late or silent peer does not. It must show on over half of the neighbours' links, in two racks, while those neighbours report no loss of their own.
-Whether noisy hosts ever meet all of that is known only from runs on many machines.
 
 ## Starved machines in a large cluster
 
 A machine whose host steals its cores does so in spells, and each return after 5 or 20 s cost up to eight moves. Three nodes miss one of their number, and thirty hardly do. So the first absence is now 5 s for each three nodes, and a new spell starts it again.
-No rule can keep the moves under 2% on those hosts without leaving leaders on machines that have lost half their cores: six such machines of thirty hold a fifth of the leaders.
+In one run of five calm minutes on thirty machines, there were then 5 verdicts and 16 moves of 12 partitions, where there had been 28 and 113 of 33. The hosts were not the same, so the gain is not all this rule's.
+Each verdict fell on a machine that had just lost 1.5 to 1.9 of its 3 cores, and none was for lost packets. That is still 10% of the leaders, for an aim of 2%. One machine has 3.3% of them, so the aim allows no verdict at all.
 
 Such a machine also kept a short line of handshakes for as long as it starved. Leases everywhere overran by twice the line's age, up to 15 s, although nobody in it had waited for long.
 A line is served in order until its first has waited a second, so until then the overrun is now twice the longest wait.

@@ -48,7 +48,12 @@ It also touched its memory before connecting, which takes 0.7 s a GiB on a new v
 | 22 | 10,900 to 13,100 | 7 s | 40 | 116, 118 |
 | 12 | 13,600 to 14,000 | 6 s | 45 | 104 |
 
-So fresh work no longer waits behind the backlog, but it is at about twice to four times its calm p99, and from 6 to 8 s after the surge. The aim is twice, from 5 s. No quiet machine was free.
+So fresh work no longer waits behind the backlog, but it is at about twice to four times its calm p99, and from 6 to 8 s after the surge. The aim is twice, from 5 s.
+
+Three later runs on a quiet machine agreed. Each was under 100 ms from 6 or 7 s after the surge, and then had one second of 103, 105 or 109 ms. Each of those fell in a collection, which all three nodes make at about the same moment.
+Three more, after the heap was allowed to grow further, ran on a host that withheld up to four cores. Their worst seconds were 152, 166 and 479 ms, and say nothing about that change.
+
+The backlog is also slow: it took 1,400 to 2,500 of about 9,000 spare effects a second, and its last steps waited 96 s. On one core some write is nearly always 5 ms late, which by the code keeps the pace near its floor. That was not measured.
 
 | What is left | Evidence |
 | --- | --- |
