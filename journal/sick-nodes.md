@@ -123,6 +123,10 @@ Each verdict fell on a machine that had just lost 1.5 to 1.9 of its 3 cores, and
 Such a machine also kept a short line of handshakes for as long as it starved. Leases everywhere overran by twice the line's age, up to 15 s, although nobody in it had waited for long.
 A line is served in order until its first has waited a second, so until then the overrun is now twice the longest wait.
 
+## Each fault, by script and on the fleet
+
+The scripts are in `test/failures`. They use three nodes of one core at 2,000 effects a second, and with `fleet=1` the fleet at its peak.
+
 ## What is left
 
 The floor is the calm cluster, with two nodes leading in place of three.
