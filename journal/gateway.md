@@ -59,3 +59,45 @@ But the proxy already works for hosts that start one for each call, with tokens 
 The price is that a model confirms even its own changes, and that a turn's calls are not put in order.
 
 The two front ends share `rules`: templates, the mapping of a call to an effect, the reading of answers, and checks. They do not share the taking of a call through the ledger, which is D in one and E in the other.
+
+## Wrong guesses
+
+A reading of the first version found two wrong answers. Each now has a test.
+
+- The ledger folds the case of a subject. So under `keep` a request for `re_aB` got the answer of `re_Ab`, and was never sent. The gateway now compares the values as they came, and refuses.
+- A file that gains a check would have checked calls that went with no token. A repeat under a key that the first send lacked makes a second effect. A claim now stores where its token went.
+
+A tester, a model with only the manual, protected a library's API with its first file. It found that a cancel could not read its task from its own path, and that a route with no check waited 20 s for one.
+
+The test with kills first struck at random times, and in one run of CI no kill met a call. A proxy now holds a call while its gateway is killed.
+
+## Speed
+
+`bench/gateway` makes the same effects through the Go SDK and through a gateway on two cores, and checks the API's books. The [manual](../docs/gateway.md#speed) has the medians.
+No quiet machine was free, so they are from one that others loaded, and single runs differ by more than the gateway costs. The gateway's CPU time is steadier:
+
+| Body, and effects a second | µs an effect, first version | Decoding only the fields that the route touches |
+| --- | --- | --- |
+| 200 bytes, 3,000 | 348, 356 | 366, 365, 335 |
+| 200 bytes, 300 | 1,322, 1,311 | 1,244, 1,322, 1,111 |
+| 16 KB of text, 3,000 | | 395, 375, 366 |
+| 16 KB of small fields, 300 | 2,033, 1,900 | 1,033, 1,100, 1,166 |
+| 256 KB of text, 50 | 3,200, 4,000 | 3,933, 4,000, 2,866 |
+| 256 KB of small fields, 50 | 12,466, 12,533 | 3,800, 3,700, 3,400 |
+
+That was the only change. It cut what 256 KB of small fields add to the median from 8 ms to 2. The two versions ran an hour apart, and not in turn.
+
+The aim was under 1 ms added. That held for small bodies at 3,000 a second, with 0.4 and 0.7 ms in the two calm pairs. It did not at 300 a second, where the calm pairs added 0.9 to 1.6 ms, nor for large bodies.
+
+| What is left | Size | Evidence |
+| --- | --- | --- |
+| One more HTTP exchange, and reading the request | 0.35 ms of CPU, with the two writes that the SDK makes too | The CPU at 3,000 a second |
+| Waking idle threads | About 0.9 ms of CPU at 300 a second | The same request costs 3.5 times as much when it comes alone. That is inferred, and was not profiled. |
+| A large body is received, checked, and copied twice | About 10 µs for each KB | 256 KB against 200 bytes |
+
+Next: time it on a quiet machine, and profile the idle case. A send through `net/http` passes through two more goroutines, which a gateway could do without.
+
+## Faults
+
+`wayfarer run workloads/gateway-rack-loss.json` killed a node and a gateway at 1,500 effects a second. The audit of 99,727 effects was clean. The calls that the dead gateway had out waited about 6 s, for its lease and a check.
+With `--unprotected` the same stubs book twice.
