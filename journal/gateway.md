@@ -99,5 +99,8 @@ Next: time it on a quiet machine, and profile the idle case. A send through `net
 
 ## Faults
 
+The support agent ran from Python, Java and curl through 80 kills of agents, 80 of gateways and 40 of nodes, once. Each of 1,093 orders had one refund, ticket and sandbox, no second mail, and nothing left for a person.
+Of 44 mails that were assumed, 13 never arrived. The test drops half of the calls that it holds, so that share says nothing of a real fleet.
+
 `wayfarer run workloads/gateway-rack-loss.json` killed a node and a gateway at 1,500 effects a second. The audit of 99,727 effects was clean. The calls that the dead gateway had out waited about 6 s, for its lease and a check.
 With `--unprotected` the same stubs book twice.
