@@ -49,6 +49,8 @@ def of_a_request(r: dict, made: dict, sent: dict) -> Iterator[tuple]:
         yield "sent twice", r["job"], r["attempt"]
     if own and outcome in ("refused", "declined", "repeated", "kept"):
         yield f"it acted, and was told {outcome}", r["job"], r["attempt"]
+    if outcome == "assumed" and r["route"] != "/alerts":
+        yield "assumed without an order", r["job"], r["attempt"]
     if r["verb"] == "DELETE":
         if r["status"] == 204 and made[int(r["route"].rpartition("/")[2])]["until"] > r["answered"]:
             yield "told of a cancellation that was not made", r["job"], r["attempt"]
@@ -69,7 +71,8 @@ def of_the_end(record: dict) -> Iterator[tuple]:
             yield "handed a cancelled effect", r["job"], r["attempt"]
         if r and effect["until"] == math.inf and effect["t"] < r["t"]:
             told = r["answer"] if r["outcome"] in HANDED else (r["answer"] or {}).get("stands")
-            if told != effect["body"]:
+            other_refund = r["route"] == "/refunds" and r["body"]["text"] != effect["body"]["text"] and r["status"] == 409
+            if told != effect["body"] and r["outcome"] != "assumed" and not other_refund:
                 yield "an effect stands, and its job is not told", r["job"], r["attempt"]
 
 

@@ -17,7 +17,8 @@ from shop import Shop
 
 SECURED, FLAGS, PARTITIONS = True, [], 12
 CONFIG = Path(__file__).with_name("apis.json")
-ROUTES = "/payouts", "/tickets", "/pulls", "/visits", "/mails"  # A mail in doubt holds up its task, so it comes last.
+# A mail in doubt holds up its task, so it comes last.
+ROUTES = "/payouts", "/alerts", "/refunds", "/tickets", "/pulls", "/visits", "/mails"
 judge, show = check.main, check.show
 
 
@@ -83,6 +84,8 @@ def work(gateways, job, dice, last=False):
         body = dict(subject="case", text=0 if last else dice.choice([0, 0, 0, 1]), branch=job + route)
         if route == "/visits":  # Neighbouring jobs want the same fitter.
             body |= dict(subject=f"fitter-{int(job.split('-')[1]) // 4}", day=f"2031-05-0{fixed.randint(1, 2)}")
+        if route == "/refunds":  # The text is its key, and the sale has room for only one.
+            body |= dict(cents=60, paid=100)
         outcome, answer = gateways.insist(job, "POST", route, body, last=last, tries=8 if last else 3)
         if route == "/visits" and outcome in ("done", "repeated") and not last and dice.random() < 0.2:
             gateways.insist(job, "DELETE", f"/visits/{answer['id']}")

@@ -1,0 +1,111 @@
+# One rig, and an outside check of the new replication
+
+A model that wrote none of the product did this work. [The rig's README](../test/checks/README.md) says how to run it.
+
+## The problem
+
+Three rigs recorded real clusters: the SDKs', the core tester's and the record tester's. Each had its own nodes and faults, and two no longer ran on the present rules.
+`test/promises` had no faults of its own. None had a lasting witness, or a disk that fills under a running node.
+
+None could test the log's syncs either. Their power cut shut ext4 down without its journal, but the log's writes are direct, and had already reached the loop device.
+
+## Options
+
+| For a power cut | Result |
+| --- | --- |
+| Shut ext4 down, as before | It keeps every direct write. |
+| A device-mapper target that drops writes | The test machine has no `/dev/mapper`. |
+| A loop device on a second ext4, which is shut down | Not built. It would drop all unflushed writes and never a part, and could not slow a flush. |
+| A drive in memory, served by FUSE under the loop device | Chosen. It has about 250 lines. A synced write takes 0.27 ms. It can also hang, lie, and go back block for block. |
+
+| For the rigs | Result |
+| --- | --- |
+| One load with one judge | Not built. The judges need different records: one thread's reads to predict an answer, and racing agents to test an order. |
+| All loads on one cluster | Not built. `wire` judges the whole feed, and has no TLS. |
+| One cluster, one set of faults and one command, with a folder for each load | Chosen. No judge lost a rule. |
+
+`test/finds` went from 38,600 lines to about 6,000, apart from 5,000 that moved into the rig. A script went if its bug's file names a test that exists.
+Five more went, since 0.9.0 refuses on purpose what they do: those of A403, A604, A715, R404 and W207. So did the load generators that only one tester had used, which include those for standbys and damaged stores.
+
+## What is promised, and what judges it
+
+| Promise | Where | Judged by |
+| --- | --- | --- |
+| An acknowledged write survives a minority's crash, and a power cut of all nodes. | The brief, promise 1 | Every load reads its tasks back after a last power cut. |
+| A refusal is final. | Promise 1 | `wire`, `contest`, `gateway` |
+| A slot holds one effect, also at the provider. | The brief, promise 2 | The providers' books, in every load |
+| A superseded epoch never commits, and a step is done only after its claims in doubt. | The brief, promise 3 | `sdks`, `wire`, `contest` |
+| Reads are linearizable, in commit order. | The brief, promise 4 | `sdks`, `wire`, `contest` |
+| Nothing is answered without a majority, or guessed. | The brief, promise 5 | `sdks` |
+| A trip ends right or is listed, and the entries add up. | The law | `sdks`, `wire`, `trips` |
+| One empty or old disk loses nothing, and brings no hold. It does not vote before it is shown current. | Recovery | `wipe`, `old_folder`, `false_majority`, `hidden_write`, `outrun_old_disk` |
+| With `--witness`, a majority serves after a power cut or a reboot. | Recovery | `outrun_power`, `power_beside_a_dead_node` |
+| No node exits on a full disk, and one can restart there. | Recovery | `full_one`, `full_all` |
+| Work goes on once the faults end. | Promise 5 | Every replica takes part within 90 s. |
+
+It does not judge the times in the recovery page, which node is called sick, or which work a full disk refuses. The links are proxies, so they lose no single packets.
+
+## Runs
+
+Each had three nodes. "All" is the 34 kinds of fault, each at least once.
+
+| Commit | Load, seed | Witness | Faults | Size | Complaints |
+| --- | --- | --- | --- | --- | --- |
+| 7c35ee61 | `sdks` 1 | Yes | All, but the cuts had no effect | 20,286 commits | The rig's own; see below |
+| 7c35ee61 | `sdks` 2 | No | All | 18,238 commits, 29,646 reads | None |
+| 7c35ee61, then 1a6145c5 | `sdks` 3 | Yes | Nearly all | 17,173 commits, 27,320 reads | None |
+| 7c35ee61 | `wire` 2 | No | 19 of power, old disks and full disks | 175,871 requests | None |
+| 7c35ee61 | `wire` 3 | Yes | 5 full disks | 72,781 requests | TE5, which needs no fault |
+| 7c35ee61 | `trips` 3 | Yes | 23 | | Five scripts that followed 0.8.0 |
+| 1a6145c5 | `contest` 4 | Yes | 200 s of power, old disks and full disks | 74,778 events | None |
+| 3c5e1a5c | `wire` 7 | Yes | 14 of the same | 105,909 requests | None |
+| 3c5e1a5c | `wire` 8 | No | 16 of the same | 121,384 requests | None |
+| 1a6145c5 | `gateway` 1 | No | 11, and 18 of gateways | 1,127 effects | One, the rig's own |
+RUNS
+
+## That it can fail
+
+| Harm | Result |
+| --- | --- |
+| Forged records | `sdks`, `wire` and `gateway` caught every forgery that fitted a task. `trips` caught 34 of 35. |
+| A leader that counts its own unsynced copy | `wire` had 80 complaints after five `outrun_power`. |
+| A log that skips its sync | The nodes never became whole after the third power cut. |
+| Drives that lie | The cluster was held after the second cut. |
+| Links that the rig had failed to cut | 1,325 requests were "answered without a majority". |
+HARMS
+
+## Wrong guesses
+
+- The first `outrun_power` missed the leader that counts its own copy, in six tries. Both followers had each entry anyway. The fault now also holds the link to one of them.
+- The judges knew older rules. An exclusive call takes the slot of a plain effect that it is handed, spending needs `allow_partial` once tasks are erased, and a payment states its purpose.
+- A room was LOST after its replacement was declined, and its step booked other nights. The judge took that booking for the successor. The manual lists such a room.
+- Three calls "never returned". A fence had cancelled the asyncio worker while it recorded their ends.
+- The gateway's last round could put a mail in doubt after the list of waiting claims was read. The API now stops failing before that round.
+
+## The last rule fixes
+
+These were tried on real nodes, through the Python SDK or the raw API. The TypeScript and Go forms of TD1, TD4 and TD5 were not.
+
+| Fix | Tried | Result |
+| --- | --- | --- |
+| TD15, TD16 | 9,000 random programs of 3 to 8 calls, which catch refusals and branch on them, with one or two crashes | Two made other calls, unlisted: TE1 and TE2. After their fix, none of 4,000 did. |
+| TD1 | 31 second deliveries that differ in one term | It holds. One that only adds or drops all its needs, or names another budget, is handed the equal charge. |
+| TD4 | 36 loops | TE3: repeating the first call made the refused one good. |
+| TD5 | 9 runs of Pydantic AI, also through a plain tool and a task | It holds. |
+| TD14 | 7 wrappers | It holds. A wrapper without `functools.wraps` cannot be told from a plain activity, so it needs `step_input`, as the manual says. |
+| TD17 | Late copies after a cancel, also across a restart | It holds. After the provider's own report of an end, the copy is granted, and the step's Finish is refused. |
+| TD18 | Two more failed cancellations after the backup | Safe. `--apply` leaves both lines to a person, and the hold stays. |
+| MO7 | 300 names, through a roll from 0.8.0 | It holds from 2 s after the level rises. 32 of 100 twins got in before that, which is its stated limit. |
+| RW2, RW3 | Each place of a crash; two processes | They hold, within RW3's limit. |
+| RW5 | Two statements with one file name | TE4: the second wiped the first's count. |
+| PROVIDER_DOWN | 10 programs that catch it, and are retried after the outage | A fallback in the same slot holds. One of another kind, such as a train for a flight, ends with both, and is listed as STEP_DIED. |
+
+RW4 and RW6 were not tried. The first needs a step of level 6, and the second is a judge of the simulator.
+
+## The new features
+
+**The gateway.** From its page alone, a file for a library's API passed `--check` and worked at the first try, in about three minutes of a model's time.
+A cancel could not read its task from its own path. A route with no check waited 20 s for one, and `claims` advised starting a worker. The page explained a cancel's templates only at its end.
+
+**Backups to a bucket.** `backup --follow --keep` wrote to MinIO in three runs of about a minute. It was killed, paused until a second took over, and raced by another, while MinIO and nodes were killed too.
+Each of 14 checks beside it passed. Nine restores, of the last state and of earlier ones, had every write that was acknowledged before their time.
