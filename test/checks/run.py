@@ -39,6 +39,7 @@ def arguments() -> tuple[ModuleType, argparse.Namespace]:
     add("--replicas", type=int, default=3)
     add("--partitions", type=int, default=load.PARTITIONS)
     add("--secured", action=argparse.BooleanOptionalAction, default=load.SECURED, help="with TLS and keys")
+    add("--shards", default="1", help="of each node; with one, and no witness, the kernel makes the log's writes")
     add("--flags", default="", help="for each node")
     add("--wrapper", default="", help="goes before each node's command, and must keep its process id")
     add("--keep", type=Path, metavar="DIR", help="for the record and the logs")
@@ -57,7 +58,7 @@ def kinds_of(load: ModuleType, chosen: str | None) -> list[str]:
 def record(load: ModuleType, args: argparse.Namespace, binary: Path, folder: Path) -> list[str]:
     """Returns what the nodes were seen to do wrong."""
     lab.built(binary, "disk", "./test/checks/disk")
-    flags, wrong = load.FLAGS + args.flags.split(), []
+    flags, wrong = ["--shards", args.shards, *load.FLAGS, *args.flags.split()], []
     with Machines(binary, args.racks, flags, args.secured, args.witness, args.wrapper.split()) as cluster:
         faults = Faults(cluster, args.seed, kinds_of(load, args.faults), args.replicas)
         try:

@@ -889,7 +889,13 @@ def maybe_taken(t, ops):
 
 def reserves(t, ops):
     """The accounts and slots that a replacement which was never made may keep (C134)."""
-    lost = [c for c in t.listed.values() if {"LOST", "UNPAID"} & set(c.get("loose_ends", ())) and not t.closed]
+
+    def keeps_its_share(c):
+        ends = set(c.get("loose_ends", ()))
+        stopped = c["state"] == "COMPENSATED" and c["intent"]["kind"] == "payment" and "STEP_DIED" in ends
+        return stopped or {"LOST", "UNPAID"} & ends  # A charge whose needs have gone is not UNPAID.
+
+    lost = [c for c in t.listed.values() if keeps_its_share(c) and not t.closed]
     asks = [
         x
         for c in lost

@@ -10,7 +10,7 @@ import lab
 import story
 
 SECURED, PARTITIONS = False, 8
-FLAGS = ["--repair-after", "6s", "--shards", "2", "--erase-within", "20s", "--scrub-every", "1m"]
+FLAGS = ["--repair-after", "6s", "--erase-within", "20s", "--scrub-every", "1m"]
 FOLLOWS_MEMBERS = True
 HERE = Path(__file__).resolve().parent
 
