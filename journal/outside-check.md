@@ -16,7 +16,7 @@ None could test the log's syncs either. Their power cut shut ext4 down without i
 | Shut ext4 down, as before | It keeps every direct write. |
 | A device-mapper target that drops writes | The test machine has no `/dev/mapper`. |
 | A loop device on a second ext4, which is shut down | Not built. It would drop all unflushed writes and never a part, and could not slow a flush. |
-| A drive in memory, served by FUSE under the loop device | Chosen. It has about 250 lines. A synced write takes 0.27 ms. It can also hang, lie, and go back block for block. |
+| A drive in memory, served by FUSE under the loop device | Chosen. It has about 280 lines. A synced write takes 0.27 ms. It can also hang, lie, and go back block for block. |
 
 | For the rigs | Result |
 | --- | --- |
@@ -47,7 +47,7 @@ It does not judge the times in the recovery page, which node is called sick, or 
 
 ## Runs
 
-Each had three nodes. "All" is the 34 kinds of fault, each at least once.
+Each had three nodes. `wire` had two shards unless its row says otherwise. "All" is the 34 kinds of fault, each at least once.
 
 | Commit | Load, seed | Witness | Faults | Size | Complaints |
 | --- | --- | --- | --- | --- | --- |
@@ -61,7 +61,11 @@ Each had three nodes. "All" is the 34 kinds of fault, each at least once.
 | 3c5e1a5c | `wire` 7 | Yes | 14 of the same | 105,909 requests | None |
 | 3c5e1a5c | `wire` 8 | No | 16 of the same | 121,384 requests | None |
 | 1a6145c5 | `gateway` 1 | No | 11, and 18 of gateways | 1,127 effects | One, the rig's own |
-RUNS
+| 29583d43 | `wire` 9 | No | 30 of all kinds, with members | 236,774 requests | [TE9](bugs/TE9-the-history-omits-a-duplicates-new-total.md), which needs no fault |
+| 71aa0158 | `wire` 10, one shard | No | 14 of power, old disks and full disks | 77,770 requests | None |
+| 71aa0158 | `gateway` 3 | Yes | 17, and 30 of gateways | 2,629 effects | Five, the judge's own |
+
+No run lost an acknowledged write, answered without a majority, or brought a hold. The warning after a restart on a full disk is [a false alarm](bugs/TE6-a-restart-warns-of-entries-that-it-never-lost.md).
 
 ## That it can fail
 
@@ -72,15 +76,17 @@ RUNS
 | A log that skips its sync | The nodes never became whole after the third power cut. |
 | Drives that lie | The cluster was held after the second cut. |
 | Links that the rig had failed to cut | 1,325 requests were "answered without a majority". |
-HARMS
+| An asynchronous write without its sync flag | With one shard, the first power cut left partitions held or down. |
 
 ## Wrong guesses
 
 - The first `outrun_power` missed the leader that counts its own copy, in six tries. Both followers had each entry anyway. The fault now also holds the link to one of them.
-- The judges knew older rules. An exclusive call takes the slot of a plain effect that it is handed, spending needs `allow_partial` once tasks are erased, and a payment states its purpose.
+- That write without its sync flag went unnoticed at first. `wire` ran two shards, and the kernel makes the log's writes only for a node with one. So the runs at 3c5e1a5c did not cover that path, and one shard is now the default.
+- The judges knew older rules. A stopped step keeps the share of a charge whose needs have gone. An exclusive call takes the slot of a plain effect that it is handed, spending needs `allow_partial` once tasks are erased, and a payment states its purpose.
 - A room was LOST after its replacement was declined, and its step booked other nights. The judge took that booking for the successor. The manual lists such a room.
 - Three calls "never returned". A fence had cancelled the asyncio worker while it recorded their ends.
 - The gateway's last round could put a mail in doubt after the list of waiting claims was read. The API now stops failing before that round.
+- A reworded request is refused over an assumed call with no record of what stands, since there is none. The judge had demanded one.
 
 ## The last rule fixes
 
@@ -100,12 +106,15 @@ These were tried on real nodes, through the Python SDK or the raw API. The TypeS
 | RW5 | Two statements with one file name | TE4: the second wiped the first's count. |
 | PROVIDER_DOWN | 10 programs that catch it, and are retried after the outage | A fallback in the same slot holds. One of another kind, such as a train for a flight, ends with both, and is listed as STEP_DIED. |
 
-RW4 and RW6 were not tried. The first needs a step of level 6, and the second is a judge of the simulator.
+The fixes of TE1 to TE5, TE7 and TE8 were tried again, and hold. RW4 and RW6 were not tried. The first needs a step of level 6, and the second is a judge of the simulator.
 
 ## The new features
 
 **The gateway.** From its page alone, a file for a library's API passed `--check` and worked at the first try, in about three minutes of a model's time.
-A cancel could not read its task from its own path. A route with no check waited 20 s for one, and `claims` advised starting a worker. The page explained a cancel's templates only at its end.
+A cancel could not read its task from its own path. A route with no check waited 20 s for one, and `claims` advised starting a worker. The page explained a cancel's templates only at its end. Its author has changed all four, which was not tried again.
+
+**Plain effects.** Of 36 cases from their page, in Python, two were wrong and unlisted. A finished step of one call answered the refund of another outside sale (TE7), and one sale could be imported under two subjects (TE8).
+Two are safe. A replacement of an assumed mail waits until somebody serves its provider. A first refund with too low a price is refused, but imports that price.
 
 **Backups to a bucket.** `backup --follow --keep` wrote to MinIO in three runs of about a minute. It was killed, paused until a second took over, and raced by another, while MinIO and nodes were killed too.
 Each of 14 checks beside it passed. Nine restores, of the last state and of earlier ones, had every write that was acknowledged before their time.

@@ -71,8 +71,9 @@ def of_the_end(record: dict) -> Iterator[tuple]:
             yield "handed a cancelled effect", r["job"], r["attempt"]
         if r and effect["until"] == math.inf and effect["t"] < r["t"]:
             told = r["answer"] if r["outcome"] in HANDED else (r["answer"] or {}).get("stands")
-            other_refund = r["route"] == "/refunds" and r["body"]["text"] != effect["body"]["text"] and r["status"] == 409
-            if told != effect["body"] and r["outcome"] != "assumed" and not other_refund:
+            refused_as_another = r["status"] == 409 and r["body"]["text"] != effect["body"]["text"]
+            has_no_record = r["route"] == "/refunds" or (r["route"] == "/alerts" and told is None)  # If it is assumed
+            if told != effect["body"] and r["outcome"] != "assumed" and not (refused_as_another and has_no_record):
                 yield "an effect stands, and its job is not told", r["job"], r["attempt"]
 
 

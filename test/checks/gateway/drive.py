@@ -6,6 +6,7 @@ import json
 import os
 import random
 import signal
+import subprocess
 import threading
 import time
 import uuid
@@ -105,6 +106,9 @@ def record(cluster, faults, args, folder):
         os.environ["SHOP"] = f"http://127.0.0.1:{cluster.base + 49}"
         if cluster.certs:
             os.environ["INTENTLEDGER_KEY"] = cluster.key
+        subprocess.run(
+            [cluster.binary, "gateway", "--config", CONFIG, "--check"], check=True, stdout=subprocess.DEVNULL
+        )
         gateways = Gateways(cluster, [int(cluster.addr(15 - n).split(":")[1]) for n in range(3)], note)
 
         def agent(number):
