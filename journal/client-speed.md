@@ -159,7 +159,7 @@ The requests and receipts have 256 bytes unless the row says otherwise. The lone
 | Steps a second, on this release's nodes (be70de06) | 1,097 → 1,315 | 1,209 → 1,614 | 2,512 → 2,783 |
 
 So a lone caller gained nothing, and large payloads had slower medians, within ranges that overlap. Against the new nodes TypeScript was **a third slower** with either SDK, and spent about 1.4 times the CPU on a step.
-Those nodes answer each write as soon as they can, so probably fewer answers share a message and a wake-up. I did not count them.
+Those nodes answer each write as soon as they can, so probably fewer answers share a message and a wake-up. I did not count them. [A later run in turn](cost-of-a-message.md#the-sdks) showed no such loss.
 
 On the busy machine where the changes were made, they seemed to gain more: 1.5 to 1.8 times under asyncio, and 1.1 to 1.4 in TypeScript. The code's own work probably costs more there, in caches that others empty.
 
