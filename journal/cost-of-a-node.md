@@ -142,6 +142,6 @@ The floor is a request, its answer and their acknowledgement, and four messages 
 An idle node's two loops still tick 100 times a second. That takes 4 to 6% of a core here, so 300 nodes need about 15 cores before any work. Slower ticks would help only a node with no load, since suspicion needs them from 20 requests a second.
 
 Near its limit, a node of the 30 sends each answer in a packet of its own, and one of 3 does not. A request that takes over 40 ms also costs an acknowledgement, and one of over 70 ms a keep-alive.
-Only fewer connections would change that, as through a relay on each host of workers. That is the next thing to build for the highest rates.
+Only fewer connections would change that, as through a relay on each host of workers. [That has since been built](relay.md).
 
 A new worker sends through its home for its first 20 s, so forwards double after a rack's loss. Dialling sooner would trade those for a rush of handshakes, and was not tried.

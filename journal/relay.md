@@ -1,15 +1,138 @@
 # A relay on the workers' machine
 
-## The question for thirty machines
+With a relay on each of the workers' machines, one cluster of 30 carries twice what it did, and 78 to 79% of what ten of 3 do. On 300 nodes the fleet's median wait falls from 47 ms to 29.
+The goal of 80% is still missed, and workers without a relay gain nothing. [The third table](where-the-time-goes.md#the-third-table-with-relays-at-45d114e1) has the runs on 300 nodes.
+
+## The problem
+
+One cluster of 30 carried 62 to 65% of what ten of 3 did, and the nodes did the same work in both. [The difference was packets](where-the-time-goes.md#the-question-for-thirty-machines).
+A worker that makes 300 writes a second sends 100 to each of 3 leaders, and they share packets. It sends 10 to each of 30, and none do.
+On 300 nodes the brief's worker cannot pay for a connection to each leader, so every write took a third hop through its home. That was the largest row of the median.
+
+No change inside a worker can help, since it has nothing to put into the same packet. A machine with 100 workers has.
+
+| Design | Why, or why not |
+| --- | --- |
+| Everything through the home | The floor's own program loses three quarters of its rate that way, and 9 to 21 ms of its median. |
+| Tasks named so that a worker needs few leaders | The user names the tasks, and any worker may retry any of them. |
+| A node with no replicas on each workers' machine | It would put a node's certificate beside the agents, and workers would go on dialling the leaders. |
+| Clients in one process share their connections | It would flatter the generator, whose workers stand for separate processes. |
+| **A relay that looks like a cluster of one node** | Built. No SDK changes, and the nodes do not know of it. |
+
+## The design
+
+- **It has no key and no state.** Each key's workers share one `client.Uplink`, which is the Go SDK's routing and failover. A relay that is killed costs its workers a dial.
+- **It sends each operation once.** After a node's failure the worker gets `unavailable` and sends it again, at the price of a round trip on loopback. So the SDKs' rules for resends, waits and late grants stay in one place.
+- **A recovery must outlast it.** A client remembers the cluster's generation, so that nodes which missed a recovery turn it away. So the relay ends its workers' streams whenever the generation changes, and believes a worker that knows a higher one.
+- **A busy connection leaves a gap between its messages,** which is a share of a Commit's time. The slower the cluster gets, the fewer packets it is sent. Direct workers do the opposite: a write of over 40 ms costs an acknowledgement, and one of over 70 ms a keep-alive.
+- **Renewals are split by leader, and wait for a common beat.** They share packets and not requests, since one bad attempt fails its whole request.
+
+Workers do not fall back on the nodes when their relay is away. Every dial fetches the routes, so a worker that knew a node's address would leave the relay for good.
+
+## The questions for many machines
 
 With a relay on each of the workers' machines, does one cluster of 30 carry 80% of what ten of 3 do, and what limits it then? Does the fleet come within twice the floor?
-One machine cannot say: 30 nodes need 60 cores, and a packet on loopback costs a tenth of one between these machines. We use 30 machines of three cores, and 20 of eight for the workers and their relays.
+One machine cannot say: 30 nodes need 60 cores, and a packet on loopback costs a fraction of one between these machines. We use 30 machines of three cores, and 20 of eight for the workers and their relays.
 
-## The question for 300 nodes
-
-Does the relay remove the hop through a home, and the dials that never end? When 300 nodes are overloaded, does the queue now stand where a node can shed it?
+Does the relay remove the hop through a home on 300 nodes, and the dials that never end? When they are overloaded, does the queue now stand where a node can shed it?
 300 idle nodes take 15 of one machine's cores. We use 100 machines of seven cores, and 20 of six for the workers.
 
-## The question for the last runs
+Each question took two clusters: one to find the hard cases, and one to run the goals in turn with the build before. The [method](where-the-time-goes.md#method) is as before. Each of the 20 relays carries 100 workers.
 
-Do the goals for 30 and 300 nodes hold with relays, three times in turn with the build before them, and through five calm minutes? The machines are as above.
+## On thirty machines
+
+The load is `throughput.json` from 2,000 workers, in steps of 10 s. The runs alternated on the same machines, whose median host withheld under 0.1 of a core and whose worst withheld about 1.5.
+All 14 audits were clean, and no healthy attempt was fenced. The median generator's machine had two idle cores or more, and 99% of trips began within 26 ms of their time.
+
+| The most that was carried, thousands of effects/s | One of 30 | Ten of 3 | Ratio | Packets/s from a node of the 30, and of a 3, at 90,000 |
+| --- | --- | --- | --- | --- |
+| Direct workers (7c35ee61), twice | 78; 89 | 151; 148 | 52%; 60% | 19,100; 13,800 |
+| Relays, with a gap of a quarter of a Commit (b43ed2b6), twice | 172; 174 | 232; 225 | 74%; 77% | 6,700; 4,200 |
+| **With a gap of half** (45d114e1's relay), three times | 180; 187; 187 | 232; 235; 236 | **78%; 79%; 79%** | 5,600; not counted |
+
+**The goal of 80% is missed,** narrowly. The highest step offered 252,000, at which both shed work and both were still rising, so their limits are a little higher.
+Past its limit the direct cluster fell to 86 and 90% of its most. With relays it did not fall.
+
+| The median, and the p99 of the median cluster, ms | One of 30 | Ten of 3 | The p99's ratio; the goal is 2 |
+| --- | --- | --- | --- |
+| Direct, at 90,000 | 262, 1,622; 257, 938 | 93, 189; 79, 168 | 8.6; 5.6 |
+| A gap of a quarter, at 90,000 | 108, 602; 99, 241 | 61, 142; 60, 122 | 4.2; 2.0 |
+| A gap of half, at 18,000 | 54, 206; 48, 131; 49, 126 | 44, 80; 41, 76; 44, 96 | 2.6; 1.7; 1.3 |
+| At 90,000 | 112, 317; 107, 365; 104, 270 | 82, 176; 69, 124; 70, 136 | 1.8; **2.9**; 2.0 |
+| At 126,000 | 137, 729; 141, 1,098; 131, 512 | 107, 310; 95, 168; 99, 186 | **2.4; 6.5; 2.8** |
+
+**The goal for the p99 is missed too.** Each node has 3% of the work, so the slowest one sets the p99 of the 30, while the median of ten clusters leaves it out.
+From 126,000 on, a node that had lost a core shed work, or handed its leaders to two peers that then did.
+
+The longer gap gains the 30 about 6% of their rate, and adds 15 to 40% to the small clusters' median. I kept it, since a relay is for large clusters. There it added under a tenth from 90,000 on, and about a fifth at 18,000, after a shorter warm-up.
+It took a third of the relays' packets away at 90,000, but only an eighth at the limit.
+
+An earlier pair, with the first relay on much busier hosts, had carried about 197,000 and 200,000. Its time limit ended 22 of the 40 generators before their audits, so it counts for nothing.
+
+| The fleet on 30 nodes, of which 4 are frozen for 30 s: p50, p99 | Direct (7c35ee61) | Relays (b43ed2b6) | The p99 over the floor's |
+| --- | --- | --- | --- |
+| The floor with four writes, three times: from 100 workers a machine, and from one | 20; 105 to 138 | 19 to 20; 88 to 114 | |
+| Five calm minutes | Not run | 27, 89 | 0.9 |
+| The 30 s before the loss | 37, 206 | 28, 118 | 1.1 |
+| The 30 s after it | 39, 136 | 33, 177 | 1.7 |
+| The 30 s after the return | 31, 124 | 31, 99 | 1.0 |
+| Every partition served again, s | 0.25 | 0.29 | |
+| 99% of the orphans were resolved, s | 8.2 | 8.1 | |
+
+Each is one run, and those p99s mostly say which hosts were starved just then. On these hosts the direct fleet was within twice the floor too. The first relay, on busier ones, had 1.4, 1.4 and 1.8 times the floor's p99.
+In the five calm minutes 12 of the 120 partitions changed their leader, so **the goal of 2% is missed**. It had been 33. Each of the five verdicts of sickness fell on a machine that had just lost 1.5 to 1.9 of its three cores.
+
+## The overload that no node sees
+
+The first relay (74ac9f5b) ran each operation on a goroutine. On 300 nodes it carried 182,000 effects a second, where direct workers had reached 108,000. But the nodes were half idle and shed nothing: the workers' machines were full.
+
+One of the 20 then collapsed. It had 10,000 live attempts, and its rate fell from 6,600 effects a second to 500 *after* the load had ended. Another had 37 healthy attempts fenced.
+Once a step takes over a third of its lease, it needs renewals. Each was split into a goroutine for each leader, and sent again after half a second, so they took the CPU from the writes that would have ended those steps.
+
+I reproduced that on one machine, with a relay that shares its core with busy loops. The load rises from 600 effects a second to 4,800 for 12 s. Each cell is one run, and has the rate in each 2 s from then on, until the backlog has gone or the run's 26 s are over.
+
+| The relay | With a quarter of a core | With a twelfth |
+| --- | --- | --- |
+| A goroutine for each operation | 2,500, falling to **420** | Not run |
+| Callbacks, and no shedding | All 4,800 | 2,000, then **none** for 6 s; 3 attempts fenced |
+| The first door (c0184222) | All 4,800; it shed nothing | 1,400, then **none**; at the time limit the audit found 1,074 unfinished steps and one stray |
+| A door that stays narrow, and cuts the rate that it sees | Not run | 2,200, falling to 540; none fenced |
+| A door that remembers the full rate (b43ed2b6) | Not run | 1,000 to 3,900; none fenced |
+
+- **Callbacks doubled the rate,** since there is no stack, context or timer for each operation.
+- **The door** sheds only Begin and SetTask. It narrows when most answers have taken over 300 ms for half a second, with over 512 on their way. The second condition keeps a distant cluster from being taken for a queue.
+- The first door did harm. A starved relay reads its workers and its nodes by turns, so some periods had no refusals and few answers. The door took that for calm, and let 1,700 Begins in at once. My model of a queue had passed, since it was served evenly.
+- The second cut its limit to a share of the Begins that were answered, which it had itself just lowered.
+
+The host's speed varied between those runs, so they show which designs collapse and not what each carries. With the last door the queue still reaches about twice its target.
+On 300 nodes the last relay carried 220,000 effects a second with no collapse. Those machines had eight cores, and the run does not show whether a door narrowed.
+
+## Tests
+
+All conformance scenarios passed through a relay in all three SDKs, with `CONFORMANCE_RELAY=1`. Python's asyncio ran only on the first relay. CI does not set that variable.
+In five runs of `wayfarer` on five nodes, two relays were each killed twice and frozen twice, for a second. Four of the runs also had random faults of the nodes. All audits were clean, and no healthy attempt was fenced.
+The simulator does not run the relay. To the nodes it is one more client.
+
+Sending random requests through a relay found [SC20](bugs/SC20-a-spelling-ends-the-stream.md).
+
+## Not built
+
+| Idea | Why not |
+| --- | --- |
+| A write counts as a renewal | The fleet's attempts are renewed while they think or call, and make no writes then. By arithmetic it spares 15% of the renewals. |
+| A direct worker's renewal rides in the packet of its next write | Renewals are 16 to 20% of the clients' messages on three nodes, and those are 40% of a node's CPU. Half would find no write in time, unless they began earlier and so came more often. By arithmetic that leaves 3 to 4% of the CPU, for a change to three SDKs and to the leases' slack. |
+| Later keep-alives for direct workers | By arithmetic, 8% of the rate of 30 nodes. It would break the promise of a message every 100 ms. |
+| All of a machine's workers renew on one beat of a third of a lease | On 300 nodes that is a sixth of the renewals' packets, in bursts that would hold the relay up for longer than its writes' p99. |
+| One processor for the relay | It took 30% less CPU at 300 effects a second in one run, and doubled the p99. |
+| 30 partitions by default | [It costs three nodes 40% of their p99](partitions.md#thirty-for-three-nodes), which is the product's main number. That cost is Raft's, for each partition with a write in a round, and nothing here has lowered it. |
+
+## What is left
+
+| From one of 30 to ten of 3, at the limit | Distance | How we know | What might close it |
+| --- | --- | --- | --- |
+| Packets | A node of the 30 sends 6,500 a second, and one of a 3 sends 3,000. It gets a tenth less CPU. | The machines' counters | The next two rows |
+| Of those, the providers' reports | About 980 messages a second against 190, on connections that carry little else | `peer_messages_total` | Each of the 20 generators has four providers of its own, so the 30 serve 80 and each 3 serve 8. A partition with a chore asleep reports to each owner every second, and need not. |
+| Of those, answers | A node answers 20 relays and not 2, in each pass | By subtraction | A node that gathers its answers to a relay |
+| Starved machines | One to three of the 30 were sick in each run that we looked into, and their peers shed work | The logs | Moving their replicas, so that the load goes to more than two peers |
+
+A relay takes 1.7 ms of CPU for each effect of the fleet, or half a core, and 0.2 ms at the limit. That is about as much as its workers take.

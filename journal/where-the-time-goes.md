@@ -1,8 +1,8 @@
 # Where the time goes at full size
 
-The brief's fleet runs on 300 nodes with clean audits. In two runs its median wait was 1.7 and 2.5 times the floor's, and its calm p99 3.6 and 2.4 times.
-The nodes mostly wait. The median is set by a third hop in each write, and the p99 by starved machines that keep their leaders.
-[The second run](#the-second-table-at-9914d767) had much busier hosts, so it does not show what the changes between them gained.
+The brief's fleet runs on 300 nodes with clean audits. With a [relay](relay.md) on each of the workers' machines, its median wait is 1.3 times the floor's, and its p99 1.7 times.
+The nodes mostly wait, and starved machines set the p99. [The third table](#the-third-table-with-relays-at-45d114e1) is the current one.
+Without relays each write takes a third hop, which set the median in the first two.
 
 ## The question for many machines
 
@@ -278,12 +278,78 @@ The same steps of `throughput.json` **failed**. At 160,000 offered, the workers 
 Up to there the p50 and p99 were 76, 313 at 20,000; 126, 635 at 40,000; and 291, 1,303 at 80,000. The nodes took about 100,000 commits a second at most, used 0.73 of a core, and shed almost nothing.
 Renewals rose to 82,000 a second. So the hard case stands: when 300 nodes are overloaded, their workers add dials and renewals, and the nodes do not see the queue.
 
+## The third table, with relays, at 45d114e1
+
+The largest row of the first two tables was the hop through a home, so we built a [relay](relay.md), whose entry has the question for this run. The workers' machines now have eight cores, and the rack is lost at 60 s.
+The hosts withheld 0.8 of the median machine's seven cores, and 3.2 from a tenth of them. The relays, the floor, and direct workers on the build before (7c35ee61) ran in that order on the same machines, once each.
+
+With relays the run carried 5,932 effects a second, with 40,803 live attempts. The audit of 1.4 million effects was clean, and no healthy attempt was fenced.
+A generator and its relay took half a core each, and 99% of trips began within 7 ms of their time. The longest trips take a minute, so the load was 9% under its peak in the 30 s before the loss.
+
+| Phase | The limit, as in the first table | Half | 90% | The last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Start: 300 nodes listen | 0.3 s | 0.2 s | 0.6 s | 1.7 s | One slow machine |
+| Founding: 1,201 groups have leaders | 1.1 s | 0.6 s | 0.8 s | 1.3 s | A machine that had lost 3.9 cores |
+| Workers connect | 0.1 s | 0.7 s | 0.7 s | 0.7 s | No tail. This includes the generator's own start. |
+| Relays dial leaders | None: it should end | | | It ends | Each has about 300 connections to nodes, and new workers need none. |
+| Failover: 154 partitions | 0.09 s | 0.21 s | 0.34 s | 0.47 s | The successor suspected at 0.19 s and led at 0.46, on a machine that was not starved. The vote was not traced. |
+| 5,052 orphaned claims | 6 s | 6.5 s | 7.4 s | 8.3 s for 99% | Not traced. Two steps were parked. |
+| Rebuild: 471 replicas, from the 120th second | Paced, to 16 s | 11 s | 18 s | 21 s | They were last in the order. |
+| Return: 468 replicas are back | Under 0.1 s | 4.9 s | 7.8 s | 10.1 s | Four of the last five went to a machine that had lost 3.4 cores. |
+| Return: 274 leaders have moved | Paced | 11.4 s | 14.5 s | 24.4 s | Four of the last five went to a machine that had been sick earlier. |
+
+| New work's wait, ms: p50, p99, p99.9 | Relays | Direct workers | The relays' p99 over the floor's |
+| --- | --- | --- | --- |
+| The floor, three times: straight to leaders, and through homes | 22 to 24; 113 to 136 | 39 to 43; 158 to 177 | |
+| The 30 s before the loss | 29, **206**, 332 | 47, 272, 514 | 1.7 |
+| The 30 s after it | 38, **232**, 438 | 48, 389, 844 | 2.0 |
+| The rebuild's 30 s | 31, 181, 315 | Not run | 1.5 |
+| The 30 s after the return | 29, 127, 197 | 42, 303, 582, with no rebuild before it | 1.1 |
+
+The p99 after the loss is 1.1 times that before it, and 1.4 times for direct workers. Both meet the goal of two.
+An earlier run with the first relay **missed** it, with 193 and 473 ms. There two starved machines were the only replicas left of some partitions, and one generator had lost four of its six cores. Its median was 37 ms, and the floor's 35.
+
+| A node, of its two cores | Calm: median, 90% | After the loss | In the rebuild | After the return |
+| --- | --- | --- | --- | --- |
+| Computing, in user code | 7%, 9% | 8%, 10% | 9%, 12% | 8%, 11% |
+| In the kernel: sending, receiving, sleeping and waking | 6%, 7% | 6%, 8% | 7%, 9% | 6%, 9% |
+| Waiting for requests and for peers | 87%, 83% | 87%, 82% | 84%, 79% | 86%, 80% |
+| Meanwhile, the time that a sync is out | 20%, 52% | 21%, 48% | 18%, 43% | 19%, 52% |
+| Meanwhile, threads that wait for a core | 0.14, 0.47 | 0.15, 0.45 | 0.18, 0.55 | 0.17, 0.46 |
+| Apart: the tunnel's cores | 0.24, 0.28 | 0.26, 0.31 | 0.27, 0.33 | 0.26, 0.31 |
+| Apart: the cores that its host withheld | 0.8, 3.2 | 0.8, 2.5 | 0.6, 2.5 | 0.6, 2.4 |
+
+A typical write takes 8.3 ms: a round trip of 3.1 from the worker's machine, one of 3.4 to a follower, and a sync of 1.5. Of seven nodes' CPU, 19% was sleeping and waking, 18% timers and meters, and 5% judging.
+
+| In calm | Relays | Direct workers |
+| --- | --- | --- |
+| Messages between nodes, a second: entries and heartbeats | 96,000 | 97,000 |
+| Forwards and providers' reports | 24,000 | 72,000 |
+| Forwarded renewals and polls, and pings | 2,300 | 58,000 |
+| Renewals from workers or relays | 21,500 | 2,000 |
+| TCP segments from a machine, the tunnel's included | 11,000 | 17,600 |
+| The nodes' CPU for an effect, ms | 14.2 | 16.5 |
+
+### Past the brief, with relays
+
+All 20 audits were clean, and no healthy attempt was fenced. Two generators ran too late to pass, so the last two rows are not the ledger's alone.
+
+| `throughput.json` | Carried | p50, p99, ms | The same for direct workers, in the first table | The generators' p99 lateness |
+| --- | --- | --- | --- | --- |
+| At 40,000 | 38,900 | 68, 510 | 39,500; 71, 202 | 17 |
+| At 80,000 | 77,200 | 102, 754 | 73,500; 234, 639 | 26 |
+| At 160,000 | 151,000 | 147, 1,270 | 108,000; 770, 3,228 | 50 |
+| At 240,000 | 220,000 | 184, 8,847 | Not run | 72 |
+
+The first table's hosts were far quieter. The nodes still shed nothing, and used a third of their cores: the workers' machines were the limit. [The first relay collapsed](relay.md#the-overload-that-no-node-sees) under this load.
+Direct workers were not overloaded again. Nothing has changed for them, so their queue still stands in the network.
+
 ## What is left to the floor
 
-| At 300 nodes | Distance | How we know | What might close it |
+| At 300 nodes, with relays | Distance | How we know | What might close it |
 | --- | --- | --- | --- |
-| The hop through a home | 9 and 12 ms of the median | The floor, both ways | A relay on the workers' machine. A worker with three effects a second cannot pay for 300 connections. |
-| Raft, the rules, TLS and wake-ups | 4 ms on calm hosts, 22 on busy ones | The ledger against the floor through homes | Fewer wake-ups, since each may wait for a withheld core |
-| Starved machines | The calm p99: 186 ms, against 80 in quiet seconds | Round trips and withheld cores, by the second | Longer rests, and moving a starved machine's replicas. In the second run, one that lost 3.7 cores throughout kept its 12 leaders. |
-| The failover | 0.13 and 0.18 s at the median | The logs | Not choosing a starved successor |
-| Messages that no effect needs | 45,000 for renewals and 14,000 pings a second, beside 160,000 for writes | `peer_messages_total`, second run | Renewals that ride with other requests |
+| Raft, the rules, TLS, the relay and wake-ups | 6 ms of the median, or 9 against a floor with as few writes | The ledger against the floor | Fewer wake-ups, since each may wait for a withheld core |
+| Starved machines | The p99: 206 ms, where the floor has 118 | The slowest leaders' Commits took 35 ms against a mean of 6, on machines that had lost 4.5 cores. | Those kept their leaders, probably since a peer was as starved. Only moving replicas would help, and starvation moves on within minutes. |
+| The failover | 0.12 s at the median | The logs | Tracing the votes |
+| Messages that no effect needs | 43,000 a second for renewals and about 24,000 for providers' reports, beside 110,000 for writes | `operations_total` and `peer_messages_total` | Longer leases. The reports are for 80 providers, where the brief has 4. |
+| Without relays: the hop through a home | 18 ms of the median | The two runs | Nothing but a relay |
