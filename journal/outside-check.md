@@ -47,7 +47,7 @@ It does not judge the times in the recovery page, which node is called sick, or 
 
 ## Runs
 
-Each had three nodes. `wire` had two shards unless its row says otherwise. "All" is the 34 kinds of fault, each at least once.
+Each began with three nodes, on two to five cores. `wire` had two shards unless its row says otherwise. "All" is the 34 kinds of fault, each at least once.
 
 | Commit | Load, seed | Witness | Faults | Size | Complaints |
 | --- | --- | --- | --- | --- | --- |
@@ -64,8 +64,10 @@ Each had three nodes. `wire` had two shards unless its row says otherwise. "All"
 | 29583d43 | `wire` 9 | No | 30 of all kinds, with members | 236,774 requests | [TE9](bugs/TE9-the-history-omits-a-duplicates-new-total.md), which needs no fault |
 | 71aa0158 | `wire` 10, one shard | No | 14 of power, old disks and full disks | 77,770 requests | None |
 | 71aa0158 | `gateway` 3 | Yes | 17, and 30 of gateways | 2,629 effects | Five, the judge's own |
+| 71aa0158 | `sdks` 4, one shard | No | 15 | | Not judged. The rig had not built a new file of the TypeScript SDK, so those workers could not start. |
+| 6032c8bf | `sdks` 4, one shard, half the contested tasks | No | 12 | 6,265 commits, 12,847 reads | None |
 
-No run lost an acknowledged write, answered without a majority, or brought a hold. The warning after a restart on a full disk is [a false alarm](bugs/TE6-a-restart-warns-of-entries-that-it-never-lost.md).
+Nothing that landed after 6032c8bf has a record, and no run had five replicas. No run lost an acknowledged write, answered without a majority, or brought a hold. The warning after a restart on a full disk is [a false alarm](bugs/TE6-a-restart-warns-of-entries-that-it-never-lost.md).
 
 ## That it can fail
 

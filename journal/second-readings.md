@@ -208,3 +208,11 @@ The 133 Python cases then ran once at 96ecd543, with every `Invalid` logged, to 
 | The simulator no longer demands that a leader has synced what is applied | That was the old design, and is still demanded in a move and below level 7. The demand for a synced majority is unchanged. |
 | A leader whose sync hangs | Stricter: no write may wait for it. |
 | A replica's tests ask in two rounds | Weaker in two that were left with one round, after which nothing is vouched for anyway. They now have two. |
+
+## The one rig
+
+| Change | Verdict |
+| --- | --- |
+| 916c9377: a handed effect takes its exclusive slot, `allow_partial` before the feed began, a declined replacement is LOST, and the recording of a fenced call | Accepted. A LOST room whose slot was filled again still fails first. |
+| The five scripts of `trips/tour.py`, the share that a stopped step keeps, and the judge of the gateway's load | Nobody else has read them. |
+| The exhaustive check's judge gains a run in which a declined replacement is asked for twice | Weaker. No crash-free run of that program ends with both the room and the mail that says there is none. |
