@@ -50,7 +50,7 @@ A sale that has gone is never imported again, or it could be refunded twice.
 
 | Check | What it has |
 | --- | --- |
-| [The exhaustive check](exhaustive-check.md) | The menu `plain`, and two more styles of loop. At three calls, 4 of the menu's 234,756 runs are judged wrong: see below. |
+| [The exhaustive check](exhaustive-check.md) | The menu `plain`, and two more styles of loop. At three calls, 4 of the menu's 234,756 runs are wrong, which are RW7. |
 | The simulator | *Complaints,* from seed 51,000,000,000, with their own audit of the providers' books. 1,500 seeds were clean. The first 600 had 5,721 tasks and 4,408 assumed mails, of which 2,492 never came. |
 | Wayfarer | A provider may have the order to assume. The audit excuses a lost call only if its record says "assumed". |
 | Planted bugs | Three, in `test/planted/plain.go` |
@@ -64,8 +64,7 @@ A sale that has gone is never imported again, or it could be refunded twice.
 
 ## What is left
 
-- With `-every.menu -every.calls 3`, the test of a provider that relents fails on four runs. A replacement is declined, so no room stands, and a fallback mail goes in place of one that must come after a room. The retry gets the room, and is handed that mail.
-  The judge lacks the run in which the replacement is declined in its place, and made later. A judge that has it finds no wrong run at three or four calls, but awaits a second reader.
+- [RW7](bugs/RW7-a-late-replacement-leaves-its-fallback-mail.md): a retry may get a declined room after the mail for "no room" has gone, with nothing listed.
 - Wayfarer's stubs use no `if_left_out`, `after` or `outside_sale`.
 - An outside sale's id is not compared between tasks, nor beyond a task's latest 1,000 effects.
 - At most 64 effects that one step left out are listed.
