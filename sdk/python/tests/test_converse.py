@@ -24,7 +24,11 @@ class Desk:
         def write(grant, text):
             return hotel.book(grant, text)
 
-        self.tools = [book, write, keep_effect]
+        @il.protect(provider=hotel.provider, intent=lambda guest: il.Intent("seat", guest), name="seat")
+        def seat(grant, guest):
+            return hotel.book(grant, guest)
+
+        self.tools = [book, write, seat, keep_effect]
 
     def run(self, work, **options):
         async def main():
@@ -62,6 +66,10 @@ async def briefing(talk):
     return talk.briefing
 
 
+async def die(talk):
+    raise ConnectionError
+
+
 def test_a_turn_is_made_once(desk):
     for room in "ritz", "savoy":
         assert desk.run(lambda talk, room=room: talk.turn(both(room))).result == {"1": "ritz", "3": "see you at ritz"}
@@ -89,9 +97,6 @@ def test_a_yes_makes_the_calls_that_were_shown_and_no_others(desk):
 
 
 def test_a_run_that_dies_after_the_yes_makes_nothing_twice(desk):
-    async def die(talk):
-        raise ConnectionError
-
     question = desk.ask()
     with pytest.raises(ConnectionError):
         desk.run(die, approved=question)
@@ -101,13 +106,51 @@ def test_a_run_that_dies_after_the_yes_makes_nothing_twice(desk):
 
 def test_a_late_yes_does_not_overturn_a_no(desk):
     question = desk.ask()
-    with pytest.raises(il.Unmet) as unmet:
-        desk.run(briefing, rejected=question)
-    assert "A person said no to book" in unmet.value.result
+    with pytest.raises(ConnectionError):
+        desk.run(die, rejected=question)
     with pytest.raises(il.Unmet):
         desk.run(briefing, approved=question)
     assert desk.hotel.standing() == []
-    assert "said no" in desk.run(briefing, rejected=question, allow_undone=True).result
+
+
+def test_after_a_no_the_model_may_write_something_else_and_finish(desk):
+    async def apologize(talk):
+        await talk.turn([{"id": "4", "name": "write", "args": {"text": "sorry"}}])
+        return talk.briefing
+
+    assert "A person said no to book" in desk.run(apologize, rejected=desk.ask()).result
+    assert desk.hotel.standing() == ["sorry"]
+
+
+def test_a_no_after_a_yes_does_not_deny_what_was_made(desk):
+    question = desk.ask()
+    with pytest.raises(ConnectionError):
+        desk.run(die, approved=question)
+    told = desk.run(briefing, rejected=question).result
+    assert "These stand" in told and "not made" not in told
+
+
+def test_an_old_yes_does_not_finish_the_step_over_a_later_question(desk):
+    first = desk.run(lambda talk: talk.pause(both("ritz")[:1])).question
+    second = desk.run(lambda talk: talk.pause(both("ritz")[2:]), approved=first).question
+    with pytest.raises(il.Unmet):
+        desk.run(briefing, approved=first)
+    desk.run(briefing, approved=second)
+    assert desk.hotel.standing() == ["ritz", "see you at ritz"]
+
+
+def test_a_briefing_on_one_guest_does_not_make_up_for_another(desk):
+    def seat(guest):
+        return [{"id": guest, "name": "seat", "args": {"guest": guest}}]
+
+    async def seat_ann_and_die(talk):
+        await talk.turn(seat("ann"))
+        await die(talk)
+
+    with pytest.raises(ConnectionError):
+        desk.run(seat_ann_and_die)
+    with pytest.raises(il.Unmet):
+        desk.run(lambda talk: talk.turn(seat("bob")))
 
 
 def test_a_plain_function_is_refused_as_a_tool(desk):

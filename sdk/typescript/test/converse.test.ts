@@ -1,7 +1,7 @@
 // The hooks for a framework that has no adapter.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Call, type ConversationStep, converse, Declined, keepEffect, type Question, type Talk } from "intentledger";
+import { type Call, type ConversationStep, converse, Declined, keepEffect, LedgerError, type Question, type Talk } from "intentledger";
 import { fixture } from "./hotel.js";
 
 const { ledger, trip } = await fixture();
@@ -68,13 +68,49 @@ test("a run that dies after the yes makes nothing twice", async () => {
   assert.equal(hotel.calls, 2);
 });
 
+const die = () => Promise.reject(new Error("the model is down"));
+
 test("a late yes does not overturn a no", async () => {
   const { hotel, run, ask } = await desk();
   const question = await ask();
-  await assert.rejects(run(briefing, { rejected: question }), { code: "unmet" });
+  await assert.rejects(run(die, { rejected: question }), /is down/);
   await assert.rejects(run(briefing, { approved: question }), { code: "unmet" });
   assert.equal(hotel.calls, 0);
-  assert.match(String((await run(briefing, { rejected: question, allowUndone: true })).result), /A person said no to book/);
+});
+
+test("after a no, the model may write something else and finish", async () => {
+  const { hotel, run, ask } = await desk();
+  const apologize = (talk: Talk) => talk.turn([{ id: "4", name: "write", args: { text: "sorry" } }]).then(() => talk.briefing);
+  assert.match(String((await run(apologize, { rejected: await ask() })).result), /A person said no to book/);
+  assert.equal(hotel.calls, 1);
+});
+
+test("a no after a yes does not deny what was made", async () => {
+  const { run, ask } = await desk();
+  const question = await ask();
+  await assert.rejects(run(die, { approved: question }), /is down/);
+  const told = String((await run(briefing, { rejected: question })).result);
+  assert.ok(told.includes("These stand") && !told.includes("not made"), told);
+});
+
+test("an old yes does not finish the step over a later question", async () => {
+  const { hotel, run } = await desk();
+  const { question: first } = await run((talk) => talk.pause(ritz.slice(0, 1)));
+  const { question: second } = await run((talk) => talk.pause(ritz.slice(2)), { approved: first });
+  await assert.rejects(run(briefing, { approved: first }), { code: "unmet" });
+  await run(briefing, { approved: second });
+  assert.equal(hotel.calls, 2);
+});
+
+test("a guard's question reaches the caller, and its yes makes the call", async () => {
+  const { hotel, run } = await desk();
+  const book = ledger.protect({
+    name: "book", provider: hotel, intent: { kind: "lodging" }, before: (_, attempt) => attempt.ask("Book it?"), call: (_, grant) => hotel.book(grant),
+  });
+  const work = (talk: Talk) => talk.turn(ritz).then(() => "done");
+  const paused = await run(work, { tools: { book } }).catch((error: unknown) => error);
+  assert.ok(paused instanceof LedgerError && paused.code === "paused", String(paused));
+  assert.deepEqual([await run(work, { tools: { book }, approval: paused.approval }), hotel.calls], [{ result: "done" }, 1]);
 });
 
 test("a plain function is refused as a tool", async () => {

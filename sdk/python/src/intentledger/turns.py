@@ -73,18 +73,22 @@ class Talk:
         self._stop = Paused("the step waits for an approval", asked)
         raise self._stop
 
-    async def _begin(self, question: Question | None, *, approved: bool) -> None:
+    async def _resume(self, question: Question | None, *, rejecting: bool = False) -> list[Planned]:
         planned = self._planned(question["calls"] if question else [])
-        rejected = [] if approved else [str(call.id) for call in planned]
-        await self._conversation.start(_place_of(planned), rejected, brief=True)
+        await self._conversation.start(
+            _place_of(planned), [str(c.id) for c in planned if rejecting], brief=not rejecting
+        )
         if question and self._conversation.approval != question["id"]:
             raise Stale("STALE: no pause of this step asked that question, or a later one has taken its place")
+        return planned
+
+    async def _begin(self, approved: Question | None, rejected: Question | None) -> None:
+        planned = await self._resume(approved)
         lines = [self._conversation.briefing(list) or self._conversation.attempt.briefing]
-        if question and approved:
-            answers = await self._make(planned, resumed=True)
-            lines += [f"A person approved {c.tool} {c.written}. Its answer: {answers[str(c.id)]}" for c in planned]
-        else:
-            lines += [f"A person said no to {call.tool} {call.written}, so it was not made." for call in planned]
+        answers = await self._make(planned, resumed=True)
+        lines += [f"A person approved {c.tool} {c.written}. Its answer: {answers[str(c.id)]}" for c in planned]
+        refused = self._planned(rejected["calls"] if rejected else [])
+        lines += [f"A person said no to {call.tool} {call.written}. Do not ask for it again." for call in refused]
         self.briefing = "\n".join(filter(None, lines))
 
     def _planned(self, calls: Sequence[Call]) -> list[Planned]:
@@ -161,11 +165,15 @@ async def converse(
     if len(by_name) < len(tools) or not all(map(is_protected, tools)):
         raise TypeError("tools must be protected functions with different names. Leave the others to the framework")
     offered(by_name)
+    if rejected:  # In an attempt of its own. The one that resumes a question is held to its calls.
+        async with conversing(ledger, task, step, options) as conversation:
+            if not isinstance(conversation, Finished):
+                await Talk(conversation, by_name)._resume(rejected, rejecting=True)
     async with conversing(ledger, task, step, options) as conversation:
         if isinstance(conversation, Finished):
             return Ending(conversation.result)
         talk = Talk(conversation, by_name)
-        await talk._begin(approved or rejected, approved=rejected is None)
+        await talk._begin(approved, rejected)
         try:
             result = await work(talk)
         except Exception:

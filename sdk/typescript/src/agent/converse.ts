@@ -44,6 +44,8 @@ export class Talk {
   briefing = "";
   /** @internal */
   question: Question | undefined;
+  /** The first error that no model can mend. A guard's pause ends the attempt, whose own reason would hide it. */
+  #failure: unknown;
 
   /** @internal */
   constructor(
@@ -69,27 +71,38 @@ export class Talk {
     this.conversation.closeTurn(turn);
     await this.conversation.pause([id], turn, (_, input) => input);
     this.question = { id, calls: calls.filter(({ name }) => Object.hasOwn(this.tools, name)) };
-    const paused = new LedgerError("paused", "the step waits for an approval");
-    this.conversation.stopped.abort(paused);
-    throw paused;
+    throw (this.#failure = new LedgerError("paused", "the step waits for an approval"));
+  }
+
+  /** @internal A framework may catch an error and go on, wrap it, or return as if all were well. */
+  throwIfStopped(): void {
+    if (this.#failure !== undefined) throw this.#failure as Error;
+    this.conversation.stopped.throwIfAborted();
   }
 
   /** @internal */
   async begin({ approved, rejected }: ConversationStep): Promise<void> {
-    const question = approved ?? rejected;
-    const lines = [await this.conversation.open(new Set(question && [question.id]), question !== undefined)];
+    const { briefing, members } = await this.#resume(approved);
+    const answers = await this.#make(new Turn(this.conversation, members, { approval: this.conversation.resumed?.approval }));
+    const worded = ({ tool, input }: Member) => `${tool} ${JSON.stringify(input)}`;
+    this.conversation.briefed();
+    this.briefing = [
+      briefing,
+      ...members.map((member) => `A person approved ${worded(member)}. Its answer: ${asText(answers.get(member.id))}`),
+      ...this.#membersOf(rejected?.calls ?? []).map((member) => `A person said no to ${worded(member)}. Do not ask for it again.`),
+    ].filter(Boolean).join("\n");
+  }
+
+  /** @internal */
+  async reject(question: Question): Promise<void> {
+    for (const { id } of (await this.#resume(question)).members) await this.conversation.rejected(id);
+  }
+
+  async #resume(question: Question | undefined): Promise<{ briefing: string; members: Member[] }> {
+    const briefing = await this.conversation.open(new Set(question && [question.id]), question !== undefined);
     const members = this.#membersOf(question?.calls ?? []);
     if (question && !this.#wasAsked(members)) throw new LedgerError("stale", "no pause of this step asked that question");
-    const worded = ({ tool, input }: Member) => `${tool} ${JSON.stringify(input)}`;
-    if (approved) {
-      const answers = await this.#make(new Turn(this.conversation, members, { approval: this.conversation.resumed?.approval }));
-      lines.push(...members.map((member) => `A person approved ${worded(member)}. Its answer: ${asText(answers.get(member.id))}`));
-    } else {
-      for (const { id } of members) await this.conversation.rejected(id);
-      lines.push(...members.map((member) => `A person said no to ${worded(member)}, so it was not made.`));
-    }
-    this.conversation.briefed();
-    this.briefing = lines.filter(Boolean).join("\n");
+    return { briefing, members };
   }
 
   /** Whether these are the calls of the resumed pause, all of them, and as they were shown. */
@@ -100,7 +113,7 @@ export class Talk {
   }
 
   #membersOf(calls: readonly Call[]): Member[] {
-    this.conversation.stopped.throwIfAborted(); // A framework may catch an error, and go on.
+    this.throwIfStopped();
     const own = calls.filter(({ name }) => Object.hasOwn(this.tools, name));
     if (new Set(own.map(({ id }) => id)).size < own.length) throw invalid("each call of a turn needs an id of its own");
     return own.map(({ id, name, args }) => memberOf(this.conversation.attempt, this.tools[name], { id, tool: name, input: args, invalid: args === undefined }));
@@ -109,24 +122,24 @@ export class Talk {
   async #make(turn: Turn): Promise<Map<string, unknown>> {
     const answers = await Promise.all(turn.members.map(async (member) => [member.id, await this.#answer(turn, member)] as const));
     this.conversation.closeTurn(turn);
-    this.conversation.stopped.throwIfAborted();
+    this.throwIfStopped();
     return new Map(answers);
   }
 
   /** It never throws. An error that no model can mend stops the conversation. */
   async #answer(turn: Turn, member: Member): Promise<unknown> {
     if (member.state === "rejected") return `Not done: the arguments do not fit ${member.tool}.`;
-    const { attempt, stopped } = this.conversation;
+    const { attempt } = this.conversation;
     const call = new ModelCall(this.conversation, turn, member, undefined);
     try {
       const output = await this.ledger.within(attempt, () => currentToolCall.run(call, () => this.tools[member.tool]?.(member.input as never)));
       const notes = await call.answered();
       return notes.length > 0 ? [asText(output), ...notes].join("\n") : output;
     } catch (error) {
-      const notes = await call.threw(error).catch((failure: unknown) => (stopped.abort(failure), []));
-      if (isForTheModel(error) && error.code !== "undone") return [error.advice ?? `Not done: ${error.message}`, ...notes].join("\n");
-      stopped.abort(error);
-      return undefined;
+      const isAdvice = isForTheModel(error) && error.code !== "undone";
+      if (!isAdvice) this.#failure ??= error;
+      const notes = await call.threw(error).catch((failure: unknown) => ((this.#failure ??= failure), []));
+      return isAdvice ? [error.advice ?? `Not done: ${error.message}`, ...notes].join("\n") : undefined;
     }
   }
 }
@@ -139,14 +152,19 @@ export async function converse(ledger: Ledger, step: ConversationStep, work: (ta
   needRequires(own satisfies Step);
   if (approved && rejected) throw invalid("a question is either approved or rejected");
   if (!Object.values(tools).every(isProtected)) throw invalid("tools must be functions that ledger.protect returned. Leave the others to the framework");
+  if (rejected) {
+    // In an attempt of its own. The one that resumes a question is held to its calls.
+    const attempt = await ledger.begin(own);
+    if (attempt.done) return { result: attempt.result };
+    await new Talk(ledger, new Conversation(attempt), tools).reject(rejected).finally(() => attempt.release());
+  }
   let talk: Talk | undefined;
   try {
     const result = await ledger.run(own, async (attempt) => {
       const conversation = new Conversation(attempt);
       const begun = (talk = new Talk(ledger, conversation, tools));
       await begun.begin(step);
-      // A framework may wrap the error that stopped it, or return as if all were well.
-      return conversation.finish(await currentToolCall.run(undefined, () => work(begun)).finally(() => conversation.stopped.throwIfAborted()));
+      return conversation.finish(await currentToolCall.run(undefined, () => work(begun)).finally(() => begun.throwIfStopped()));
     });
     return { result };
   } catch (error) {
