@@ -214,5 +214,6 @@ The 133 Python cases then ran once at 96ecd543, with every `Invalid` logged, to 
 | Change | Verdict |
 | --- | --- |
 | 916c9377: a handed effect takes its exclusive slot, `allow_partial` before the feed began, a declined replacement is LOST, and the recording of a fenced call | Accepted. A LOST room whose slot was filled again still fails first. |
-| The five scripts of `trips/tour.py`, the share that a stopped step keeps, and the judge of the gateway's load | Nobody else has read them. |
+| The share that a stopped step keeps, and the judge of the gateway's load | Accepted |
+| The five scripts of `trips/tour.py` | Nobody else has read them. |
 | The exhaustive check's judge gains a run in which a declined replacement is asked for twice | Weaker. No crash-free run of that program ends with both the room and the mail that says there is none. |
