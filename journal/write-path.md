@@ -151,5 +151,5 @@ These are for the quiet machine, where the floor's write takes 0.6 ms on 0.7 cor
 | A write in calm | 3.0 ms | 1.5 is two syncs in turn on a shared disk. The rest is waiting for a shard that is 65% busy, five times. |
 | With a node down | 4.7 ms | The node uses 1.64 of 2 cores. Each partition's entry has about two writes, and its own pass through Raft. |
 | A second with a collection | p99 of 17 to 53 | A mark needs a core that is not there. It comes every 10 s, so it takes less garbage or less CPU. |
-| The second of the retries | p99 of 67 | It sets the p99 after the loss, and has not been profiled. **Begin here.** |
+| The second of the retries | p99 of 67 | [The slowest waits](slowest-waits.md) has its profile. |
 | 15,000 effects a second | Missed | Both cores are full. It needs less CPU for each message. |
