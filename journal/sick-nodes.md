@@ -125,7 +125,31 @@ A line is served in order until its first has waited a second, so until then the
 
 ## Each fault, by script and on the fleet
 
-The scripts are in `test/failures`. They use three nodes of one core at 2,000 effects a second, and with `fleet=1` the fleet at its peak.
+The scripts are in `test/failures`. They use three nodes of one core at 2,000 effects a second. With `fleet=1` they use nodes of two cores and 2,000 workers, whose load is at 96% of its peak of 6,000 when the fault begins.
+Figures are new work's p99 in ms. A script's is over all 30 s of the fault, and the fleet's is from 3 s on. Every run is listed. Every audit was clean unless it says otherwise, and no healthy attempt was fenced.
+
+| Fault | Script: exits | Script: figures | Fleet, one run | Against the aim |
+| --- | --- | --- | --- | --- |
+| A silent node, the control | Not run again | 22 in the [earlier run](#results) | 88, on a busy host; 38 in an earlier run | |
+| It loses 1% of its packets | 0, in one run | 36 | Not run again; 26 earlier | Met |
+| It loses 2% | 0, 0, 0 | 37, 21, 42 | 40 | Met |
+| It loses 10% | 0, 0, 0 | 27, 45, 27 | 52 | Met |
+| Its disk stalls | 0, 0, 0 on the earlier build | 17, 15, 17 then | 56, on a noisy host | Met |
+| It has 30% of a core | 0, 0, 0 on the earlier build | 50, 37, 41 then | 49 | Met |
+| Short-lived workers beside a silent node | Not run again | See [their entry](short-lived-workers.md). | Not run | Met by script, on the earlier build |
+| A provider's outage | 0, in one run | A bystander's worst 30 s: 64, against 11 before | Not run | **Missed:** the aim is twice the calm figure. |
+| The same at 4,000 effects a second | 1, 1 | 143 against 22, and 134 against 31. Both ended before the drain, so their audits had about 41,000 unfinished steps, and 53 and 192 strays, which I did not read. | | **Missed** |
+| A surge | 1, 1, 1 on a quiet host, and 1, 1, 1 on a noisy one | One second of 103, 105 or 109 on the quiet host, and about 45 in the typical one, against 20 before | Not run | **Missed** |
+| Disks that fill together | 0, 0, 0 | No node exited. | Not run | Met by script |
+| A reboot beside a dead node | 0, 0, 0 | All served in 1.1 s each time. | Not run | Met by script |
+| A power cut, with one node late | 0, 0, 0 | All served in 1.3, 1.8 and 1.3 s. | Not run | Met by script |
+| Those two with no witness; a disk rolled back | 1 and 1, as they must; 0 | The nodes waited. | Not run | Met, in one run each |
+
+The fleet's runs were not taken in turn on a quiet machine, so "twice the silent node's" is a loose comparison. Each of its four figures is also within twice the earlier 38.
+One more run at a loss of 10% was ended in its first second, to free its cores. Five of the fleet's gave no figure: four for want of `nft`, and one whose generator left no report.
+The cases `one_disk_stalls` and `new_setting_misses_far_nodes` both held, in one run on six cores of their own.
+
+[The outage](provider-outage.md) and [the surge](surge.md) are probably limited by the same thing. Both add half as much load again to nodes of one core, whose p99 then doubles, and each collection of garbage doubles it again for a second.
 
 ## What is left
 
@@ -133,9 +157,7 @@ The floor is the calm cluster, with two nodes leading in place of three.
 
 | Distance to it | Cause | What might close it |
 | --- | --- | --- |
-| At a loss of 10%, two seconds with a p99 of 600 to 1,100 ms | The links stand in TCP's timeouts. | A shorter timeout, on a link that has lost packets |
-| Otherwise, one second with a p99 of 115 to 240 ms | 0.4 to 0.7 s to gather proof, and up to 0.35 s until the streams end | Less proof would move leaders for single bursts. The front door could be woken, in place of its look every 250 ms. |
-| Under a quota, two more seconds of 60 to 80 ms | Not traced. They end when the node sends its clients away a second time, so some have probably dialled it again for leaders that they still remembered. | An SDK could forget a node's leaderships when that node ends its stream. |
+| One second with a p99 of 100 to 340 ms | 0.1 to 0.7 s to gather proof, and up to 0.15 s until the streams end | Less proof would move leaders for single bursts. |
 | Three busy loops on the node's core: 93 ms, with no verdict | The loop was late for 15% to 22% of the time at 3,000 effects a second, and less at 2,000. | The bearable share has since fallen from 15% to 10%. That case was not run again. |
 | A starved machine beside a dead node, or among starved neighbours | Every commit needs it, wherever the leader is. | Move its replicas. |
 | A new worker whose first dial reaches the sick node | It stays until the next time that the streams end, for up to a minute. | The routes could mark the node. |
