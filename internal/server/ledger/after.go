@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // A mail may have to come after a refund. That is mere order: it is judged once, before the grant, and nothing is kept of it.
@@ -58,6 +59,24 @@ func (t rulebook) comesAfterLaterWork(r *v1.ClaimRequest, s *step, place offset)
 			}
 			return first.at > place && s.awaitsRepeat(first) && !first.imported()
 		})
+	})
+}
+
+// ledToFallback reports whether a declined replacement may have cost a later call its order, and another has taken that call's slot.
+// Were it made now, its effect would stand beside the mail that says that there is none.
+func (t rulebook) ledToFallback(declined *bookedCall, s *step) bool {
+	if declined.base == 0 || t.env.Level < wire.StatedLevel {
+		return false
+	}
+	return slices.ContainsFunc(s.book.from(declined.place+1), func(early *bookedCall) bool {
+		if !early.refused {
+			return false
+		}
+		n := t.noteOf(early)
+		return n.Refused == v1.Reason_REASON_UNMET && n.Wants == 0 && !n.FollowsUp &&
+			slices.ContainsFunc(s.book.from(early.place+1), func(later *bookedCall) bool {
+				return later.overlaps(early.region) && !later.isCancel() && !t.hadNoEffect(later)
+			})
 	})
 }
 
