@@ -4,32 +4,34 @@
 
 ## First
 
-1. **No outside record has checked the new replication.** Commits without the leader's disk, the lasting witness, and full disks have the simulator, and their authors' runs. They need a record under load, with power cuts and old disks.
-   One restart on a full disk logged "lacks entries that it once acknowledged", with a clean audit. That looks like a false alarm, and was not traced.
-2. **No tester has tried** the fixes of TD1, TD4, TD5, TD14, TD17, TD18, MO7 and RW2 to RW5, or PROVIDER_DOWN. Their SDK tests, and those of MO7 and RW5, were mostly not seen to fail first. TD15 and TD16 were not run again on real nodes.
-   Nobody else has read the changes to `wayfarer` on which the scripts of failures now run: it waits as PROVIDER_DOWN says, and keeps more room for garbage.
-3. [RW4](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md) leaves four cases in which the retry of a step from level 6, or with a full book, makes a call that its first attempt did not.
-4. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores.
-5. The wait after a rack's loss. [The write's path](write-path.md) ends with where to begin: the second in which the retries arrive, and then the CPU of each message.
-
-`.ci/sweeps` has not run on the present rules: neither the exhaustive check's finish line, nor the cases and trips. Of the cases, `one_disk_stalls` and `new_setting_misses_far_nodes` last failed, on overloaded cores.
+1. **RW7 is a wrong answer that nothing lists,** unless the known issues no longer have it.
+2. **`.ci/sweeps` has not run whole on the present rules.** That includes the exhaustive check's finish line.
+3. **The outside record must be repeated after the last fix.** [The last one](outside-check.md) is of 6032c8bf. No run had five replicas, a standby, a restore, damage or packet loss. Nobody else has read its changes to `trips/tour.py`.
+4. **No tester has tried** the relay, the fixes of TF1 to TF5 and RW4, the traces, the packages, or the console's new lists. TD1, TD4 and TD5 were tried only in Python.
+5. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores. A run with an old yes can still finish over a later question, if another run came back to that question and died.
+6. `ledger` still has `turns` and the task's storage in it, and has grown. `.ci/run` takes 26 minutes, for a goal of 20. The simulator's 16 minutes set the length of its first stage.
+7. A fresh reader restated 41 of 49 paragraphs of the rewritten pages. The other eight were reworded, and not read again. `protocol.md` did worst, with 6 of 10.
 
 ## Speed, scale and failures
 
 | Subject | Where it stands | What to try first |
 | --- | --- | --- |
-| [Thirty nodes](where-the-time-goes.md) | One cluster of 30 carries 62 to 65% of what ten of 3 do, for a goal of 80%. | Packets to and from clients. Renewals are about as many calls as writes. |
-| [300 nodes](where-the-time-goes.md) | Two runs, on hosts too unlike to compare. At 160,000 effects a second the queue is in the network, and nothing is shed. | Old and new in turn on the same machines. One starved node's handshakes also prolong leases everywhere. |
+| [The fleet's p99](slowest-waits.md) | 19.5 ms in calm and 28.5 after a loss, for goals of 10 and 20. That took 4.2 GiB a node, on memory that had been written once beforehand. It was not timed in turn under a limit of 2 GiB. The wait for providers rose by half, untraced. | A write's median. A Begin's answer could say how long it waited, which would save renewals. |
+| [An effect's CPU](cost-of-a-message.md) | It has not fallen. The fleet carries 8,600 effects a second within 26 ms, and collapses at 15,000. Four cores have no valid run. The batched peak is 1 to 15% under 0.8.0's in short runs, and 884c26b had shorter waits in two noisy pairs. | That page's last table. |
+| The log's asynchronous writes | They are outside the simulator, and have not run on XFS or arm64. | |
+| [Thirty nodes](relay.md) | With relays one cluster of 30 carries 79% of what ten of 3 do, for 80%, at 1.8 to 2.9 times their p99. A tenth of the leaders moved in five calm minutes, for 2%. | Providers' reports, and gathering a node's answers to a relay. |
+| The relay | Workers do not fall back on the nodes when it is down. It has no metrics, and is in neither the simulator nor CI's conformance runs. Without relays, an overload on 300 nodes is not shed. | |
 | Growth from 3 nodes to 30 | It needs `--partitions 30`, which costs three nodes 40% of their p99 after a loss. | Several partitions in one group. |
-| [Sick nodes](sick-nodes.md) | Met on nodes of one core at 2,000 effects a second, and missed on the fleet at its peak. Those runs had a shorter TCP timeout, which was then taken out, so the rows of packet loss must be run again. One run at a loss of 10% fails without it. In a surge a starved node still fences a few healthy attempts (RD1). | That page's last table. |
-| [A provider's outage](provider-outage.md) | It drains, with clean audits. A bystander's worst p99 is about three times its calm one, and at 4,000 effects a second the script exited with 1. | A quiet host, and a million waiting steps. |
-| [A surge](surge.md) | The script exits with 1: a few seconds are just over 100 ms. | That page's last table. |
-| Full disks and the witness | Not run on the fleet at its peak. The chart has no volume for a witness. In a shortage, the retry of a task that has left memory counts as new. | |
-| [The SDKs](client-speed.md) | Python makes 1,600 steps a second, for 2,500. TypeScript makes 4,400 on 0.8.0's nodes, but **2,800 with eager rounds,** for 5,000. | Fewer answers may share a message. One change for that was timed only on a busy host. |
-| Starved hosts | On 30 noisy machines, leaders moved 113 times in five calm minutes. One local run of 30 nodes, whose generators were up to 5 s late, fenced 16,439 attempts. | |
+| [Sick nodes, outages and surges](sick-nodes.md) | That page has each fault, by script and on the fleet. | Its last table. |
+| [The SDKs](client-speed.md) | Python makes 1,600 steps a second, for 2,500. TypeScript makes 4,200 to 4,700, for 5,000. | |
+| [The gateway](gateway.md) | It adds under 1 ms only with small bodies at a high rate, and was timed only on a busy host. It has no metrics. MCP over HTTP has no test with kills. | A quiet host. |
+| [Buckets](buckets.md), [packages](release.md) and [traces](traces.md) | Never tried on AWS, on any program but linux/amd64, or with a real collector. The dashboard's queries ran on Prometheus, but no Grafana has loaded it. A bucket's backup is read again at each start, at 22 MB/s. | Fetch ahead. |
+| Plain effects | Wayfarer covers only `assume_done`. The other three options meet faults only in the simulator. | |
 | A pipelined Commit | Built in 21646466, and taken out. | Explain its p99 over a whole run, and have the simulator's agents use it. |
 | A lookup's `read` is not awaited | Of 120 workers that were killed just after it, one left a claim to a person, where none had. | |
 | A silent address among several of one name | By the code, it costs a new client 250 ms in TypeScript and 3 s in Python. | |
+
+Two tests of the Go client each failed once on overloaded cores, by their own sleeps: `TestADistantClientConnectsToSeveralNodesAndGreetsOne` and `TestAFreshStepDoesNotWaitBehindItsProcessesBacklog`.
 
 ## Checks of 0.9.0
 
@@ -51,7 +53,6 @@ The 12 that were read look like 0.8.0's own faults in retries. No run on 0.8.0 a
 
 - No tester has tried the default deadline, the MCP proxy's new rules beside node faults, sub-agents or streaming in Python.
 - These tests were not seen to fail first: those of the refusals of unstated money, MO1, MO2, MO3, K713, AD3, AD6, A709 and A717, and most tests of the new options, which 0.8.0 lacks.
-- Most scripts in `test/finds` were written for 0.8.0, and were not upgraded. Expect a refusal for want of a `request`, a purpose or a currency.
 - The Python extras allow temporalio 1.38 and pydantic-ai 2.85, on which the adapters' own tests were not run again.
 - [The model](model.md) knows neither stated payments nor the call book.
 - Steps that began on 0.7.0 have no call book, and 15 of 250 such trips booked again on a retry.

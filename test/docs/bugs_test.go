@@ -20,8 +20,11 @@ func TestTheKnownIssuesAreTheJournalsOpenBugs(t *testing.T) {
 	known := bugID.FindAllString(strings.Join(lastCell.FindAllString(issues, -1), " "), -1)
 
 	statuses := map[string]string{}
-	for _, page := range glob("journal/bugs/[A-Z]*.md") {
+	for _, page := range glob("journal/bugs/[A-Z]*.md", "journal/bugs/open/*.md") {
 		id, _, _ := strings.Cut(path.Base(page), "-")
+		if inOpen := path.Dir(page) == "journal/bugs/open"; inOpen != slices.Contains(known, id) {
+			t.Errorf("%s is misplaced: journal/bugs/open is for the known issues, and only those", page)
+		}
 		match := statusLine.FindStringSubmatch(prose(t, page))
 		if match == nil {
 			t.Errorf("%s has no status", page)

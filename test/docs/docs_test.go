@@ -48,7 +48,7 @@ func anchors(text string) (names []string) {
 
 func TestEveryLinkAndAnchorResolves(t *testing.T) {
 	links := 0
-	for _, page := range glob("*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md", "workloads/*.md", "sdk/*/*.md", "test/*/*.md", "examples/*/*.md") {
+	for _, page := range glob("*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md", "journal/bugs/open/*.md", "workloads/*.md", "sdk/*/*.md", "test/*/*.md", "examples/*/*.md") {
 		for _, match := range link.FindAllStringSubmatch(inline.ReplaceAllString(prose(t, page), ""), -1) {
 			links++
 			file, anchor, _ := strings.Cut(match[1], "#")
@@ -73,6 +73,15 @@ func TestTheReadmeLinksToEveryPage(t *testing.T) {
 	for _, page := range glob("docs/*.md") {
 		if !strings.Contains(readme, "]("+page) {
 			t.Errorf("README.md has no link to %s", page)
+		}
+	}
+}
+
+func TestTheJournalsIndexLinksToEveryEntry(t *testing.T) {
+	index := prose(t, "journal/README.md")
+	for _, page := range glob("journal/[a-z]*.md") {
+		if !strings.Contains(index, "]("+path.Base(page)+")") {
+			t.Errorf("journal/README.md has no link to %s", page)
 		}
 	}
 }
