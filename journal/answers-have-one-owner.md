@@ -38,7 +38,7 @@ A model reviewed these by reading. It searched for pools, `unsafe` and reused sl
 One limit on the work of every command was considered. It would have to stop a command halfway, or refuse a `Finish` for good.
 So only a turn has one, between its calls, and the other products were removed.
 
-A request also read the payloads of every effect that it named ([RQ1](bugs/RQ1-requests-read-every-payload.md)). A chunk has one checksum, so a part of it cannot be read.
+A request also read the payloads of every effect that it named ([RQ1](bugs/open/RQ1-requests-read-every-payload.md)). A chunk has one checksum, so a part of it cannot be read.
 
 | Option | Verdict |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The witness in `/dev/shm` is gone after a reboot, so the node had to hear from every peer ([J14](bugs/J14-reboot-beside-a-dead-node.md)). With one node dead, a clean reboot of another left none of 12 partitions serving.
+The witness in `/dev/shm` is gone after a reboot, so the node had to hear from every peer ([J14](bugs/open/J14-reboot-beside-a-dead-node.md)). With one node dead, a clean reboot of another left none of 12 partitions serving.
 After a power cut, two sound nodes served nothing until the third came, 15 s later. J14's file shows that the peers cannot stand in for the witness.
 
 A model that studied the failure recalled that etcd, CockroachDB and TigerBeetle trust any disk that passes its checksums. It proposed a setting that does so, or a witness outside the machine. The first gives up the rule for old disks.

@@ -31,7 +31,7 @@ and the rests grew by half or shrank by a fifth, so noise alone drove them up.
 
 **That made it forget stalls which no job causes.** After a few pauses without one, it blamed the jobs for the next. Its test of such stalls fell to a share of 0.74, and the bound was lowered from 0.75 to 0.70.
 The calm figure is now the second worst p99 of the last sixteen calm windows. A busy spell is told from a stall by the median, and is forgotten at once. The bound is 0.75 again.
-Of 60 other seeds, ten had been below it, down to 0.47. With this change alone the least was 0.82. With [the next](#pausing-together), three were below it, at 0.68 or 0.69. It now [keeps 32 windows](bugs/VF9-the-pacer-blames-a-job-for-other-stalls.md).
+Of 60 other seeds, ten had been below it, down to 0.47. With this change alone the least was 0.82. With [the next](#pausing-together), three were below it, at 0.68 or 0.69. It now [keeps 32 windows](bugs/open/VF9-the-pacer-blames-a-job-for-other-stalls.md).
 
 **A snapshot's sender booked its waits as work.** It timed a page on the loop, with the waits for the lane and for the next pass. It now times the read.
 

@@ -64,7 +64,7 @@ A sale that has gone is never imported again, or it could be refunded twice.
 
 ## What is left
 
-- [RW7](bugs/RW7-a-late-replacement-leaves-its-fallback-mail.md): a retry may get a declined first booking after the mail for "no room" has gone, with nothing listed.
+- [RW7](bugs/open/RW7-a-late-replacement-leaves-its-fallback-mail.md): a retry may get a declined first booking after the mail for "no room" has gone, with nothing listed.
 - Wayfarer's stubs use no `if_left_out`, `after` or `outside_sale`.
 - An outside sale's id is not compared between tasks, nor beyond a task's latest 1,000 effects.
 - At most 64 effects that one step left out are listed.

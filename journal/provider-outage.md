@@ -107,7 +107,7 @@ A hand-over now carries the outage along, which the simulator shows: 143 more ca
 `go run ./bench/stalls outage` tries a million steps at a provider that fails every call, on three nodes of two cores and 768 MiB. In two runs they took 17 and 20 s, and the largest node peaked at 576 and 629 MiB.
 About 2,200 claims fell in doubt. The rest were refused and given back, and then cost only disk. The case does not drain them.
 
-A million claims *in doubt* do not fit. The case `memory`, whose calls report no failure and so begin no outage, had 178,000 taken by nodes of 800 MiB before new tasks were shed ([L201](bugs/L201-rechecks-fill-memory.md)).
+A million claims *in doubt* do not fit. The case `memory`, whose calls report no failure and so begin no outage, had 178,000 taken by nodes of 800 MiB before new tasks were shed ([L201](bugs/open/L201-rechecks-fill-memory.md)).
 
 ### Are the scripts as strict as before?
 

@@ -3,7 +3,7 @@
 This was the design of 0.7.0 and 0.8.0. [Stated requests](stated-requests.md) have replaced it.
 
 The ledger hands a call an existing effect if slot, provider, amount, request and tool match. If the caller states no `request`, two different calls can match.
-That gave three bugs: [P36](bugs/P36-tools-that-differ-only-in-data.md), [E67](bugs/E67-one-tool-passes-for-two.md) and [KU10](bugs/KU10-two-calls-with-no-request-count-as-one.md).
+That gave three bugs: [P36](bugs/open/P36-tools-that-differ-only-in-data.md), [E67](bugs/E67-one-tool-passes-for-two.md) and [KU10](bugs/KU10-two-calls-with-no-request-count-as-one.md).
 The yardstick was 106 programs that outside testers (models) had written against the released API.
 
 | Option | Programs broken | Why not |

@@ -1,7 +1,7 @@
 # Shelved tasks
 
 Every replica used to keep every live task in memory. But a task is also live while it only waits: for a check, a cancellation, a day of rechecks or a person.
-A provider's outage or a mass of missed deadlines makes any number of those ([L201](bugs/L201-rechecks-fill-memory.md), [L202](bugs/L202-missed-deadlines-outgrow-memory.md)).
+A provider's outage or a mass of missed deadlines makes any number of those ([L201](bugs/open/L201-rechecks-fill-memory.md), [L202](bugs/L202-missed-deadlines-outgrow-memory.md)).
 
 | Option | Verdict |
 | --- | --- |

@@ -8,6 +8,6 @@ A model tester found it. An async batch at a lookup provider books its items wit
 
 **Script.** `test/finds/new-approvals/restarted_batch_books_twice.py`
 
-**Fix.** No tool is run again. [SP2](SP2-token-holds-up-the-event-loop.md) has another cure.
+**Fix.** No tool is run again. [SP2](open/SP2-token-holds-up-the-event-loop.md) has another cure.
 
 **Test.** The script, and `test_a_batch_sends_each_item_once_across_a_hiccup` in sdk/python/tests/test_held_loop.py. Against the SDK from before the fix, its lookup case sends a seat twice.

@@ -8,6 +8,6 @@ A model tester found it. An async batch uses `gather(..., return_exceptions=True
 
 **Script.** `test/finds/new-approvals/unwound_items_fail_their_batch.py`
 
-**Fix.** No tool is run again. [SP2](SP2-token-holds-up-the-event-loop.md) has another cure.
+**Fix.** No tool is run again. [SP2](open/SP2-token-holds-up-the-event-loop.md) has another cure.
 
 **Test.** The script, and `test_a_batch_sends_each_item_once_across_a_hiccup` in sdk/python/tests/test_held_loop.py. Against the SDK from before the fix, its idempotent case leaves a seat in doubt.

@@ -8,6 +8,6 @@ A model tester found it on real nodes. In TypeScript and Go, a refund of 80 from
 
 **Fix.** The guess is gone. Only a follow-up that moves money the same way, or a cancel of the sale, makes a refused refund good.
 
-**Attempt.** Comparing a new charge with what was paid bred [A717](A717-a-retry-refunds-what-a-lower-charge-gave-back.md), and was undone.
+**Attempt.** Comparing a new charge with what was paid bred [A717](open/A717-a-retry-refunds-what-a-lower-charge-gave-back.md), and was undone.
 
 **Test.** `aNewSaleCorrectsNoRefusedRefund` in client, and "only a refund corrects a refused refund" in `approvals.test.ts`.

@@ -15,6 +15,6 @@ and [I32](I32-restored-copy-waits-for-two-removed-nodes.md), 22 of 2,000 simulat
 | A sole voter gets no report, so it never saw that the directory had come to agree. | It looks at each tick. |
 | A late copy took its own lost Config for the newest, by its index. | A later plan outranks one that is over. |
 
-What is still stuck in such runs, about 1 in 1,000 with one replica, is [I43](I43-directory-was-moving-from-a-removed-sole-voter.md).
+What is still stuck in such runs, about 1 in 1,000 with one replica, is [I43](open/I43-directory-was-moving-from-a-removed-sole-voter.md).
 
 **Tests.** `TestCopiesFromAnyStepOfAMoveNeedNoVouch` and `TestAGroupGoesOnFromALearnersCopy` failed without the fix. The smaller causes have tests in `standing` and `directory`.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 The project's own journal or manual admitted this, and a model that read them listed it. A node's partitions share one log. One that had [lost every copy of a
-record](J18-one-lost-record-stops-its-partition.md) applied nothing, and pinned its segment and all later ones. On real nodes, another partition's erased request was still there at three times `--erase-within`.
+record](open/J18-one-lost-record-stops-its-partition.md) applied nothing, and pinned its segment and all later ones. On real nodes, another partition's erased request was still there at three times `--erase-within`.
 
 A damaged replica's entries are now carried to the end of the log, when an erasure needs their segment or the log is four times its retention. They are written as a repair's copies, 4 MiB at a time, and one frame
 with a reset and a summary then gives them their places. No entry is given up, and all those records are of format 2.

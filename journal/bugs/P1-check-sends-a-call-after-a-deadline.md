@@ -17,7 +17,7 @@ send the unread mark at once, which leaves the old gap until the upgrade ends.
 forces the same in Go, with the answers held back. `unread.txt` has the ledger's side. The agents of the simulator, test/promises and test/model do not ask for
 `start_unread` yet, so they cover only the marks.
 
-**Cost.** One more write for each effect at such a provider. A Python coroutine awaits it: see [SP2](SP2-token-holds-up-the-event-loop.md).
+**Cost.** One more write for each effect at such a provider. A Python coroutine awaits it: see [SP2](open/SP2-token-holds-up-the-event-loop.md).
 
 **What is left.** If the read lands and its answer is lost, the tool gets no token and a check may still make the call that it had asked to make. A hold puts
 unread claims in doubt, since their read may be in the history that was lost.

@@ -15,6 +15,6 @@ and the name under which an agent offers it beside a namesake. TypeScript's is t
 
 **Cost.** Four bytes a claim. A retry in the same process is Differs if its tool holds another literal, or in TypeScript has another `call`, until it is given a `request`.
 
-**What is left** is [P36](P36-tools-that-differ-only-in-data.md).
+**What is left** is [P36](open/P36-tools-that-differ-only-in-data.md).
 
 **Tests.** `tools.txt`, `test_variants.py`, and "two tools with equal arguments do not pass for each other, also to an observer".

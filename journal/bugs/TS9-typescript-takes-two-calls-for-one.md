@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-This is TypeScript's form of [P36](P36-tools-that-differ-only-in-data.md). `seat("window")` and `seat("aisle")` made tools with one source and equal arguments, and the second was
+This is TypeScript's form of [P36](open/P36-tools-that-differ-only-in-data.md). `seat("window")` and `seat("aisle")` made tools with one source and equal arguments, and the second was
 handed the first one's receipt. So was a retry's `perform` without a `request`.
 
 **Fix.** A call needs a `request`, and a tool a `name` or a `request`. Only a follow-up may have neither, since its key names it. The guesses are deleted.

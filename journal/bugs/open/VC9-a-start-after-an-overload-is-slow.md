@@ -13,7 +13,7 @@ The first guess was an unbounded replay. Checkpoints already hold that to about 
 **What is left.** The script allows 14 s, the most that other power cuts have taken, and one of those two runs took longer. The replay reads each task that it meets from a cold disk, while the node also takes in the crowd's calls.
 
 **A second attempt.** In profiles of the first 10 s, reading tasks took 42% of a node's CPU, and folding the log 9 to 13%. In one, the check of forwarded calls took 12%, and the last partition led 8 s after the first.
-So I [spaced that check by the number of calls, and had no write judged until all of a shard's replicas had started](../attempts/VC9-start-first.patch).
+So I [spaced that check by the number of calls, and had no write judged until all of a shard's replicas had started](../../attempts/VC9-start-first.patch).
 
 | Three cores of a busy host, for the nodes and the crowd | Seconds until all partitions answered |
 | --- | --- |

@@ -1,6 +1,6 @@
 # VC7: a large fleet may collapse
 
-Status: open for saturated nodes, where it did not show at a small size. The collapse of a saturated worker is [fixed in all three SDKs](L204-workers-do-not-recover.md).
+Status: open for saturated nodes, where it did not show at a small size. The collapse of a saturated worker is [fixed in all three SDKs](../L204-workers-do-not-recover.md).
 
 A model reviewer found it by reading the manual and the journal of 0.7.0. A large fleet collapses: to 90 effects a second a node in a trial with 60,000 dials, and to 325 in one run of 0.6.0, which fenced 207,371. Nothing shows that 0.7.0 cannot.
 

@@ -6,9 +6,9 @@ A model tester found it on real nodes. After 64,000 finished trips whose first c
 
 **Cause.** A voided claim is rechecked for a day. Its task is live for that long, and every replica kept every live task in memory. The leader also kept 640 bytes for each watch.
 
-**Fix.** Tasks that only wait are [shelved](../shelved-tasks.md), and a sleeping watch is about 60 bytes.
+**Fix.** Tasks that only wait are [shelved](../../shelved-tasks.md), and a sleeping watch is about 60 bytes.
 
 **Test.** `TestTasksThatOnlyWaitLeaveMemoryAndAreStillListed`, `TestAShelvedTaskIsFollowedAndMetOnceByANewLeader` and `TestWatchedClaimsTakeLittleMemory`, which was the expected failure.
 
 **What is left.** A pending effect or a claim in doubt costs its leader about 1 KiB, by the sizes of its records. A shelved task costs each replica 150 bytes. Three nodes of 800 MiB took 178,000 claims in doubt, in `bench/stalls memory`.
-A million steps that an [outage](../provider-outage.md#a-million-waiting-steps) has refused do fit.
+A million steps that an [outage](../../provider-outage.md#a-million-waiting-steps) has refused do fit.

@@ -1,6 +1,6 @@
 # J14: A reboot while another node is down stops their partitions
 
-Status: open without `--witness`, and fixed [with it](../lasting-witness.md). The three runs below show that no fix can do without a second disk. There is a way out that needs no hold.
+Status: open without `--witness`, and fixed [with it](../../lasting-witness.md). The three runs below show that no fix can do without a second disk. There is a way out that needs no hold.
 
 The project's own journal or manual admitted this, and a model that read them listed it. The witness is gone after a reboot or in a new pod, so the node cannot tell its
 disk from an old copy. Two sound nodes of three then serve nothing until the third returns, or an operator vouches.
@@ -19,7 +19,7 @@ A note for one use, left only with the one peer that is up, would pass that exam
 A and B cannot tell run 3 from run 1. So any safe design waits in run 1 or in run 2. With the note it is run 2, which includes a cluster that is stopped node by node, and started with one node missing.
 Leaving the note only after C has been silent for minutes would make that rarer than today's outage. That has not been tried.
 
-**The attempt.** I then built [the note for one use](../attempts/J14-note.patch), and ran all three on real nodes. Runs 2 and 3 are `test/finds/admitted/clean_stop_beside_a_dead_node.py`.
+**The attempt.** I then built [the note for one use](../../attempts/J14-note.patch), and ran all three on real nodes. Runs 2 and 3 are `test/finds/admitted/clean_stop_beside_a_dead_node.py`.
 
 | Build | Run 1 | Run 2 | Run 3 |
 | --- | --- | --- | --- |
@@ -30,7 +30,7 @@ Leaving the note only after C has been silent for minutes would make that rarer 
 The second stops a majority in which no node has rebooted, so it trades this bug for another of its kind. The third is worse. Neither was kept.
 
 **The way out.** An empty node under the lost one's name and addresses answers for it. A tester (a model) measured 0.9 s until the partitions served, and 24 of 24 open claims committed. After torn writes 35 of 36 served,
-and one was held. That is as safe as trusting the two disks, and a copied folder is now [noticed](J32-two-copies-go-back-across-a-reboot.md). Waiting, `remove` and a node under a new name do not help.
+and one was held. That is as safe as trusting the two disks, and a copied folder is now [noticed](../J32-two-copies-go-back-across-a-reboot.md). Waiting, `remove` and a node under a new name do not help.
 `vouch` fences every attempt, and the next reboot stops the cluster again. Five replicas serve through one reboot beside a dead node, but not after a power cut of all.
 
 `status`, `vouch --help` and the manual now name it. Test: `TestAnEmptyNodeInALostOnesPlaceLetsARebootedNodeServeWithNoHold`.

@@ -2,7 +2,7 @@
 
 Status: open for one case, and otherwise fixed. The five cures in the table have failed.
 
-At an idempotent provider, `grant.token` waits until its read is on record ([P1](../unwanted-chores.md)). In a coroutine that stopped every other task of the loop
+At an idempotent provider, `grant.token` waits until its read is on record ([P1](../../unwanted-chores.md)). In a coroutine that stopped every other task of the loop
 for one write, or for a whole outage. Setting `grant.charged` before the call did the same.
 
 **Fix.** `await grant.read_token()` and `await grant.set_charged(amount)` suspend only their task. The plain forms still work, and give a `RuntimeWarning` when they hold up a loop.
