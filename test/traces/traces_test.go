@@ -254,10 +254,12 @@ func TestAClaimsWaitForItsAccountHasASpan(t *testing.T) {
 	_, err := a.SetAccount(t.Context(), "card", client.AccountSettings{Limit: 500, Currency: "usd"})
 	must(t, err)
 	ctx, id := a.request()
-	_, err = a.Perform(ctx, client.Step{Task: "order-1", Name: "pay"}, client.Effect{
-		Intent: &client.Intent{Kind: "payment"}, Provider: "payments", Request: []byte("300"), Purpose: client.Charge, Amount: 300, Currency: "usd", Accounts: []string{"card"},
-		Call: func(context.Context, *client.Grant) ([]byte, error) { return []byte("paid"), nil },
-	})
-	must(t, err)
+	for i := range 25 { // A task that shares its leader with the account may not wait at all.
+		_, err = a.Perform(ctx, client.Step{Task: fmt.Sprint("order-", i), Name: "pay"}, client.Effect{
+			Intent: &client.Intent{Kind: "payment"}, Provider: "payments", Request: []byte("20"), Purpose: client.Charge, Amount: 20, Currency: "usd", Accounts: []string{"card"},
+			Call: func(context.Context, *client.Grant) ([]byte, error) { return []byte("paid"), nil },
+		})
+		must(t, err)
+	}
 	a.parentOf(a.named(id, "node.accounts")).want(t, "provider", "payments", "outcome", "ok")
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"time"
 )
 
 const (
@@ -25,8 +26,12 @@ func addrOf(port int) string {
 // ReservePorts reserves count ports from base, or from anywhere if base is 0.
 func ReservePorts(base, count int) (_ int, held []io.Closer, err error) {
 	if base != 0 {
-		held, err = holdPorts(base, count)
-		return base, held, err
+		// A cluster may have stopped just now. A child that this process is starting then holds its sockets for a moment.
+		for deadline := time.Now().Add(time.Second); ; time.Sleep(10 * time.Millisecond) {
+			if held, err = holdPorts(base, count); err == nil || time.Now().After(deadline) {
+				return base, held, err
+			}
+		}
 	}
 	for range portTries {
 		base = firstFreePort + rand.IntN(freePorts-count)
