@@ -50,7 +50,7 @@ A sale that has gone is never imported again, or it could be refunded twice.
 
 | Check | What it has |
 | --- | --- |
-| [The exhaustive check](exhaustive-check.md) | The menu `plain`, and two more styles of loop. None of the menu's 234,756 runs at three calls is wrong. At four, see RW7. |
+| [The exhaustive check](exhaustive-check.md) | The menu `plain`, and two more styles of loop. None of the menu's 234,756 runs at three calls is wrong. At four, a provider that relents showed [RW7](bugs/RW7-a-late-replacement-leaves-its-fallback-mail.md). |
 | The simulator | *Complaints,* from seed 51,000,000,000, with their own audit of the providers' books. 1,500 seeds were clean. The first 600 had 5,721 tasks and 4,408 assumed mails, of which 2,492 never came. |
 | Wayfarer | A provider may have the order to assume. The audit excuses a lost call only if its record says "assumed". |
 | Planted bugs | Three, in `test/planted/plain.go` |
@@ -64,7 +64,6 @@ A sale that has gone is never imported again, or it could be refunded twice.
 
 ## What is left
 
-- [RW7](bugs/open/RW7-a-late-replacement-leaves-its-fallback-mail.md): a retry may get a declined first booking after the mail for "no room" has gone, with nothing listed.
 - Wayfarer's stubs use no `if_left_out`, `after` or `outside_sale`.
 - An outside sale's id is not compared between tasks, nor beyond a task's latest 1,000 effects.
 - At most 64 effects that one step left out are listed.

@@ -62,18 +62,11 @@ func (t rulebook) comesAfterLaterWork(r *v1.ClaimRequest, s *step, place offset)
 	})
 }
 
-// ledToFallback reports whether a declined replacement may have cost a later call its order, and another has taken that call's slot.
-// Were it made now, its effect would stand beside the mail that says that there is none.
-func (t rulebook) ledToFallback(declined *bookedCall, s *step) bool {
-	if declined.base == 0 || t.env.Level < wire.StatedLevel {
-		return false
-	}
-	return slices.ContainsFunc(s.book.from(declined.place+1), func(early *bookedCall) bool {
-		if !early.refused {
-			return false
-		}
-		n := t.noteOf(early)
-		return n.Refused == v1.Reason_REASON_UNMET && n.Wants == 0 && !n.FollowsUp &&
+// ledToFallback reports whether a call that had no effect may have left a later one UNMET, and another has taken that one's slot.
+// Were it made now, its effect would stand beside the mail that says that there is none. The book does not say what was unmet.
+func (t rulebook) ledToFallback(failed *bookedCall, s *step) bool {
+	return t.env.Level >= wire.StatedLevel && slices.ContainsFunc(s.book.from(failed.place+1), func(early *bookedCall) bool {
+		return early.refused && t.noteOf(early).Refused == v1.Reason_REASON_UNMET &&
 			slices.ContainsFunc(s.book.from(early.place+1), func(later *bookedCall) bool {
 				return later.overlaps(early.region) && !later.isCancel() && !t.hadNoEffect(later)
 			})

@@ -103,24 +103,26 @@ func (s story) relentedStandings(yield func(*world) bool) {
 
 // The providers now carry out what they declined. The step must end as a run could have in which they relented for some of its calls.
 func TestExhaustiveRetryAfterAProviderRelentsEndsAsSomeCalmRun(t *testing.T) {
-	eachStory(t, *everyCalls, func(s story, calm *worker, found *tally) {
-		if !slices.ContainsFunc(s.program, (*move).mayRelent) {
-			return
+	eachStory(t, *everyCalls, story.judgeRelenting)
+}
+
+func (s story) judgeRelenting(calm *worker, found *tally) {
+	if !slices.ContainsFunc(s.program, (*move).mayRelent) {
+		return
+	}
+	allowed := standings(s.relentedStandings).remembered()
+	branches := slices.Contains(calm.told, nothingToCancel) // Its retry may make a call that no run of the same calls has.
+	for _, f := range calm.ways {
+		w := s.begin()
+		s.failAt(w, f)
+		w.relents = func() bool { return true }
+		_, last := s.retry(w)
+		if o := judgeTruth(last); o.class != right || branches {
+			found.add(o, w)
+		} else {
+			found.add(judgeAmong(last, allowed), w)
 		}
-		allowed := standings(s.relentedStandings).remembered()
-		branches := slices.Contains(calm.told, nothingToCancel) // Its retry may make a call that no run of the same calls has.
-		for _, f := range calm.ways {
-			w := s.begin()
-			s.failAt(w, f)
-			w.relents = func() bool { return true }
-			_, last := s.retry(w)
-			if o := judgeTruth(last); o.class != right || branches {
-				found.add(o, w)
-			} else {
-				found.add(judgeAmong(last, allowed), w)
-			}
-		}
-	})
+	}
 }
 
 // standingsBeside are the runs with no failure in which another step makes a call.
