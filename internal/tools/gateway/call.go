@@ -34,9 +34,9 @@ type call struct {
 // prepare works out the call's step and effect. It returns a *reply for a request that cannot have one.
 func (c *call) prepare(ctx context.Context) error {
 	r, q := c.route, c.request
-	if names := r.unexplainedHeaders(c.header); names != nil {
-		return refuse(http.StatusBadRequest, "unknown_header", "the gateway's checks and cancels would go without these headers: %s. Leave them out, or list each in the "+
-			"gateway's file under apis.%s: in credentials if it is a secret, in store_headers if it changes what the request does, or else in pass_headers.", strings.Join(names, ", "), r.api.name)
+	q.Unstored = r.unstoredHeaders(c.header)
+	if names := r.api.unexplained(q.Unstored); len(names) > 0 && r.hasChores() {
+		return r.api.refuseHeaders(names)
 	}
 	for name, values := range c.header {
 		if r.storesHeader(name) && !r.api.isCredential(place{rules.FromHeader, name}) {
@@ -149,10 +149,15 @@ func (c *call) findSale(ctx context.Context, values rules.Scope) error {
 	}
 	sales := slices.DeleteFunc(all, func(claim *client.Claim) bool {
 		wasMade := claim.CommitSeq > 0 || claim.State == v1.ClaimState_CLAIM_STATE_COMMITTED
-		return !wasMade || claim.Provider != c.route.Provider || len(claim.Amended) > 0 || !c.route.names(claim, values)
+		if !wasMade || claim.Provider != c.route.Provider || len(claim.Amended) > 0 || !c.route.names(claim, values) {
+			return true
+		}
+		sale := storedRequest(claim)
+		return sale != nil && !c.route.api.hasStoredHeadersOf(sale, c.header)
 	})
 	if len(sales) != 1 {
-		return refuse(http.StatusConflict, "no_such_sale", "the request names %d of the sales that task %q has on record, and must name one. If a call's outcome is still unknown, repeat that call first.", len(sales), c.step.Task)
+		return refuse(http.StatusConflict, "no_such_sale", "the request names %d of the sales that task %q has on record, and must name one. If a call's outcome is still unknown, repeat that call first.%s",
+			len(sales), c.step.Task, c.route.api.sameHeaders())
 	}
 	c.effect.Of, c.effect.Intent, c.effect.Budget = sales[0].Token, sales[0].Intent, sales[0].Budget
 	return nil

@@ -3,9 +3,11 @@ package gateway
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
@@ -29,16 +31,50 @@ func (g *Gateway) cancel(ctx context.Context, routes []*route, q *request, heade
 	if err != nil {
 		return refuse(http.StatusBadRequest, "invalid", "a cancel must say which task it is for, and %v. The gateway's file can name another place, as %s.cancel.task.", err, routes[0].key)
 	}
-	all, err := rules.Claims(ctx, g.ledger, task)
+	a := routes[0].api
+	if names := slices.DeleteFunc(a.unexplained(routes[0].unstoredHeaders(header)), u.usesHeader); len(names) > 0 {
+		return a.refuseHeaders(names)
+	}
+	if err := g.awaitProviders(ctx); err != nil {
+		return g.ledgerRefusal(task, err)
+	}
+	all, err := rules.AllClaims(ctx, g.ledger, task)
 	if err != nil {
 		return g.ledgerRefusal(task, err)
 	}
+	isUnsettled := false
 	for _, effect := range slices.Backward(all) {
-		if r, call := routes[0].api.routeOf(effect); slices.Contains(routes, r) && effect.Receipt != nil && r.isCancelledBy(q, call, effect) {
+		switch r, call := a.routeOf(effect); {
+		case !slices.Contains(routes, r):
+		case effect.Receipt != nil && r.hasHeadersOfCancel(header, call, effect) && r.isCancelledBy(q, call, effect):
 			return g.undo(ctx, r, effect)
+		case effect.State == v1.ClaimState_CLAIM_STATE_CLAIMED, effect.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT:
+			isUnsettled = true
 		}
 	}
-	return refuse(http.StatusConflict, "no_such_effect", "task %q has nothing on record whose cancel is exactly this request, which is %q in the gateway's file.", task, u.Request)
+	if isUnsettled {
+		return refuseForNow("unresolved", "task %q has a call whose outcome is not known yet, and this request may be its cancel. %s", task, repeatLater)
+	}
+	return refuse(http.StatusConflict, "no_such_effect", "task %q has nothing on record whose cancel is exactly this request, which is %q in the gateway's file.%s", task, u.Request, a.sameHeaders())
+}
+
+func (u *cancel) usesHeader(name string) bool {
+	isNamed := func(own string) bool { return http.CanonicalHeaderKey(own) == name }
+	return slices.Contains(u.Task, place{rules.FromHeader, name}.part()) || slices.ContainsFunc(rules.Sorted(u.Headers), isNamed)
+}
+
+// hasHeadersOfCancel is false if the agent may mean an effect with the same id in another account.
+func (r *route) hasHeadersOfCancel(given http.Header, call *request, effect *client.Claim) bool {
+	sent := r.api.accountHeaders(call)
+	if wanted, err := r.fill(&r.Cancel.outline, call, effect); err == nil {
+		maps.Copy(sent, r.api.accountHeaders(wanted))
+	}
+	for name, values := range sent {
+		if given[name] != nil && values[0] != client.CancelKey(effect) && strings.Join(given[name], ", ") != values[0] {
+			return false
+		}
+	}
+	return r.api.hasStoredHeadersOf(call, given)
 }
 
 // taskOf reads a cancel's task. If the cancel's path quotes a value of the call, as in /orders/{body.order}/cancel, that part stands for it.

@@ -143,7 +143,7 @@ func (a *api) match(method string, segments []string) *route {
 	return nil
 }
 
-// fill makes the request of a chore. It goes with the stored headers of the call, which may choose the account.
+// fill makes the request of a chore. It has the call's store_headers, so that searches in two accounts differ.
 func (r *route) fill(o *outline, call *request, claim *client.Claim) (*request, error) {
 	values := call.scope(r.pattern)
 	values[rules.FromToken], values[rules.FromCancelKey], values[rules.FromResult] = claim.Token, client.CancelKey(claim), stored(claim.Receipt).Document()
@@ -159,14 +159,22 @@ func (r *route) fill(o *outline, call *request, claim *client.Claim) (*request, 
 	return q, nil
 }
 
-var (
-	errNoRoute        = errors.New("the claim is not for a route of this file that has a check")
-	errTokenElsewhere = errors.New("the call did not carry its token where the file now puts it, so a person must settle it")
-)
+var errNoRoute = errors.New("the claim is not for a route of this file that has a check")
+
+// canFind returns why a check or a cancel could miss a call's effect, or meet another. The file may have changed since the call.
+func (r *route) canFind(call *request, byToken bool) error {
+	if byToken && (r.Token == nil || call.TokenAt != r.Token.String()) {
+		return errors.New("the call did not carry its token where the file now puts it, so a person must settle it")
+	}
+	if names := r.api.unexplained(call.Unstored); len(names) > 0 {
+		return fmt.Errorf("the call had headers that are neither stored nor under pass_headers, so a person must settle it: %s", strings.Join(names, ", "))
+	}
+	return nil
+}
 
 func (d duties) leavesToOthers(_ context.Context, claim *client.Claim, cancels bool) bool {
-	r, _ := d.api.routeOf(claim)
-	return r == nil || cancels && !r.canUndo(claim)
+	r, call := d.api.routeOf(claim)
+	return r == nil || cancels && !r.canUndo(claim, call)
 }
 
 func (d duties) check(ctx context.Context, claim *client.Claim) (client.Finding, error) {
@@ -174,8 +182,8 @@ func (d duties) check(ctx context.Context, claim *client.Claim) (client.Finding,
 	if r == nil || r.Check == nil {
 		return client.Finding{Outcome: client.Unknown}, errNoRoute
 	}
-	if !r.Check.CanGoWithoutToken() && call.TokenAt != r.Token.String() {
-		return client.Finding{Outcome: client.Unknown}, errTokenElsewhere
+	if err := r.canFind(call, !r.Check.CanGoWithoutToken()); err != nil {
+		return client.Finding{Outcome: client.Unknown}, err
 	}
 	checker := rules.Checker{Check: &r.Check.Check, Sender: d, Searches: r.Check.Request != "", Throttled: d.api.Throttled, Ledger: d.ledger, Log: d.log}
 	return checker.Find(ctx, claim)
@@ -202,7 +210,7 @@ func (d duties) Search(ctx context.Context, claim *client.Claim) (rules.Answer, 
 	if err != nil {
 		return nil, err
 	}
-	return d.send(ctx, d.api, q, http.Header{}), nil
+	return d.send(ctx, d.api, q, d.api.accountHeaders(storedRequest(claim))), nil
 }
 
 func (d duties) Repeat(ctx context.Context, claim *client.Claim) (rules.Answer, error) {
@@ -228,18 +236,19 @@ func (duties) Stored(receipt []byte) rules.Answer { return stored(receipt) }
 
 // canUndo is false for a sale that has been followed up, since the cancel's templates read only one call, and for
 // an assumed effect, which has no answer to read.
-func (r *route) canUndo(claim *client.Claim) bool {
-	return r.Cancel != nil && !claim.Assumed && len(claim.Amended) == 0 && !rules.CouldBeReplayed(r.Cancel.refs, claim)
+func (r *route) canUndo(claim *client.Claim, call *request) bool {
+	return r.Cancel != nil && !claim.Assumed && len(claim.Amended) == 0 && !rules.CouldBeReplayed(r.Cancel.refs, claim) &&
+		r.canFind(call, !r.Cancel.refs.Uses(rules.FromResult)) == nil
 }
 
 func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, _ error) {
 	r, call := d.api.routeOf(claim)
-	if r == nil || !r.canUndo(claim) {
+	if r == nil || !r.canUndo(claim, call) {
 		return 0, checks.ErrKept
 	}
 	q, err := r.fill(&r.Cancel.outline, call, claim)
 	if err != nil {
 		return 0, err
 	}
-	return 0, r.Cancel.Read(d.send(ctx, d.api, q, http.Header{}), d.api.Throttled)
+	return 0, r.Cancel.Read(d.send(ctx, d.api, q, d.api.accountHeaders(call)), d.api.Throttled)
 }

@@ -63,21 +63,54 @@ func (r *route) storesHeader(name string) bool {
 	return slices.Contains(r.api.StoreHeaders, name) || slices.Contains(r.reads, place{rules.FromHeader, name}.part())
 }
 
-// unexplainedHeaders are those that a check or a cancel would go without. One may choose the account, and a search
-// in another account would miss the call, which would then be made twice.
-func (r *route) unexplainedHeaders(header http.Header) (names []string) {
-	if !r.hasChores() {
-		return nil
-	}
+// unstoredHeaders names those of an agent's headers that reach the API, are not known to be harmless, and are not stored.
+func (r *route) unstoredHeaders(header http.Header) (names []string) {
 	for name := range header {
 		where := place{rules.FromHeader, name}
 		isReplaced := r.api.setsCredential(where) || r.Token != nil && *r.Token == where
-		if !isReplaced && !isOwnHeader(name) && !r.storesHeader(name) && !isListed(harmlessHeaders, name) && !isListed(r.api.PassHeaders, name) {
+		if !isReplaced && !isOwnHeader(name) && !r.storesHeader(name) && !isListed(harmlessHeaders, name) {
 			names = append(names, name)
 		}
 	}
 	slices.Sort(names)
 	return names
+}
+
+// unexplained returns the unstored headers that a check or a cancel may not go without. One may choose the account,
+// and a search in another account would miss the call, which would then be made twice.
+func (a *api) unexplained(unstored []string) []string {
+	return slices.DeleteFunc(slices.Clone(unstored), func(name string) bool { return isListed(a.PassHeaders, name) })
+}
+
+func (a *api) refuseHeaders(names []string) *reply {
+	return refuse(http.StatusBadRequest, "unknown_header", "the gateway's checks and cancels would go without these headers: %s. Leave them out, or list each in the "+
+		"gateway's file under apis.%s: in credentials if it is a secret, in store_headers if it changes what the request does, or else in pass_headers.", strings.Join(names, ", "), a.name)
+}
+
+// accountHeaders returns the stored headers of a call that may have chosen its account. Its checks and cancels go with them.
+// They leave out its idempotency key, for which an API would give the call's own answer again.
+func (a *api) accountHeaders(call *request) http.Header {
+	header := http.Header{}
+	for name, value := range call.Headers {
+		isPassed := isOwnHeader(name) || isListed(harmlessHeaders, name) || isListed(a.PassHeaders, name) || name == "Idempotency-Key"
+		if !isPassed || slices.Contains(a.StoreHeaders, name) {
+			header.Set(name, value)
+		}
+	}
+	return header
+}
+
+// hasStoredHeadersOf reports whether a request that names an earlier call's effect is for the same account. Ids may count from 1 in each.
+func (a *api) hasStoredHeadersOf(call *request, given http.Header) bool {
+	return !slices.ContainsFunc(a.StoreHeaders, func(name string) bool { return strings.Join(given[name], ", ") != call.Headers[name] })
+}
+
+// sameHeaders is advice for a request that names no effect on record.
+func (a *api) sameHeaders() string {
+	if a.StoreHeaders == nil {
+		return ""
+	}
+	return " It must have the same " + strings.Join(a.StoreHeaders, " and ") + " as the call that made it."
 }
 
 // copyHeaders copies those that belong to the message itself.

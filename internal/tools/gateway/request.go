@@ -29,6 +29,8 @@ type request struct {
 	Query   string            `json:"query,omitempty"`
 	Headers map[string]string `json:"headers,omitempty"`
 	TokenAt string            `json:"token_at,omitempty"` // The place of its token, if it went with one.
+	// The names of its other headers that may have chosen the account. Their values may be secret.
+	Unstored []string `json:"unstored,omitempty"`
 	// At most one of these is the body.
 	JSON  json.RawMessage `json:"json,omitempty"`
 	Form  string          `json:"form,omitempty"`

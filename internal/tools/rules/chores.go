@@ -66,7 +66,7 @@ func (c Checker) search(miss Matchers) checks.Search {
 		}
 		found, err := yesOrNo(a, slices.Concat(c.Exists, c.Pending, c.Confirmed, c.Ended), miss, c.Throttled)
 		if found && c.Unique {
-			found, err = c.isItsOwn(ctx, claim)
+			found, err = c.isItsOwn(ctx, claim, c.Ended.Match(a))
 		}
 		if !found {
 			return nil, false, err
@@ -78,30 +78,35 @@ func (c Checker) search(miss Matchers) checks.Search {
 var errSharedValue = errors.New("another call of the task has the same value in the field that is said to be unique, so a person must say whose record it is")
 
 // isItsOwn reports whether what a search by a unique field has found is the claim's. The retry of a call that was
-// void has the same value, and its effect must not be taken for a stray and cancelled.
-func (c Checker) isItsOwn(ctx context.Context, claim *client.Claim) (bool, error) {
+// void has the same value, and its effect must not be taken for a stray and cancelled. An API may also go on listing
+// what was cancelled, and keep a failed record of a call that it declined.
+func (c Checker) isItsOwn(ctx context.Context, claim *client.Claim, hasEnded bool) (bool, error) {
 	wanted, err := c.SearchFor(claim)
 	if err != nil {
 		return false, err
 	}
-	all, err := Claims(ctx, c.Ledger, claim.Task)
+	all, err := AllClaims(ctx, c.Ledger, claim.Task)
 	if err != nil {
 		return false, err
 	}
-	isVoid := claim.State == v1.ClaimState_CLAIM_STATE_VOID
+	var doubt error
 	for _, other := range all {
-		hasGone := other.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && other.Fence < claim.Fence
-		if other.Token == claim.Token || other.Provider != claim.Provider || other.State == v1.ClaimState_CLAIM_STATE_VOID || hasGone {
+		if other.Token == claim.Token || other.Provider != claim.Provider || isVoid(other) && !hasEnded {
 			continue
 		}
-		if theirs, err := c.SearchFor(other); err == nil && theirs == wanted && isVoid {
-			return false, nil
-		} else if err == nil && theirs == wanted {
-			return false, errSharedValue
+		if theirs, err := c.SearchFor(other); err != nil || theirs != wanted {
+			continue
 		}
+		hadGone := other.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && other.Fence < claim.Fence
+		if isVoid(claim) && (hasEnded || !hadGone) {
+			return false, nil
+		}
+		doubt = errSharedValue
 	}
-	return true, nil
+	return doubt == nil, doubt
 }
+
+func isVoid(claim *client.Claim) bool { return claim.State == v1.ClaimState_CLAIM_STATE_VOID }
 
 // readRecord takes an answer that has found the effect.
 func (c Checker) readRecord(claim *client.Claim, a Answer) ([]byte, bool, error) {

@@ -3,8 +3,10 @@ package rules
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
+	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 )
 
@@ -41,10 +43,50 @@ func Claims(ctx context.Context, ledger *client.Client, task string) ([]*client.
 	for _, effect := range later {
 		byToken[effect.Claim.Token] = effect.Claim
 	}
-	var claims []*client.Claim
-	for _, claim := range byToken {
-		claims = append(claims, claim)
+	return oldestFirst(byToken), nil
+}
+
+// AllClaims is Claims with those that ended before any commit: void ones, and those that were found and then cancelled.
+// It reads the task's whole history.
+func AllClaims(ctx context.Context, ledger *client.Client, task string) ([]*client.Claim, error) {
+	// In this order, a claim that ends between the two reads is in the second.
+	claims, err := Claims(ctx, ledger, task)
+	if err != nil {
+		return nil, err
 	}
-	slices.SortFunc(claims, func(a, b *client.Claim) int { return cmp.Compare(a.Fence, b.Fence) })
-	return claims, nil
+	byToken := map[string]*client.Claim{}
+	for req := (&v1.GetHistoryRequest{Task: task, Limit: 1000}); ; {
+		page, err := ledger.History(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		for _, event := range page.Events {
+			follow(byToken, event)
+		}
+		if req.Cursor = page.NextCursor; req.Cursor == 0 {
+			break
+		}
+	}
+	for _, claim := range claims {
+		byToken[claim.Token] = claim
+	}
+	return oldestFirst(byToken), nil
+}
+
+// follow keeps each claim as its last event left it. An event's claim lacks the request and the receipt.
+func follow(byToken map[string]*client.Claim, event *v1.Event) {
+	claim := event.Claim
+	switch before := byToken[claim.GetToken()]; {
+	case event.Kind == v1.EventKind_EVENT_KIND_GRANTED:
+		claim.Request, byToken[claim.Token] = event.Payload, claim
+	case event.Kind == v1.EventKind_EVENT_KIND_MOVED && before != nil:
+		if claim.Request, claim.Receipt = before.Request, before.Receipt; len(event.Payload) > 0 {
+			claim.Receipt = event.Payload
+		}
+		byToken[claim.Token] = claim
+	}
+}
+
+func oldestFirst(byToken map[string]*client.Claim) []*client.Claim {
+	return slices.SortedFunc(maps.Values(byToken), func(a, b *client.Claim) int { return cmp.Compare(a.Fence, b.Fence) })
 }
