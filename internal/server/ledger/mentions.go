@@ -68,11 +68,15 @@ func (t *Task) Mentioned(claim uint64) *v1.Claim {
 }
 
 // eachFact returns where to go on, which is End after the last. An offset at which no fact begins counts as 0.
+// One beyond the end is from a newer store, such as an earlier leader's, whose reader has had all that this one holds.
 func (t *Task) eachFact(from uint64, size int, visit func(*fact)) (next uint64) {
 	t.enter()
 	defer t.leave()
+	if from >= uint64(t.history.End()) {
+		return uint64(t.history.End())
+	}
 	at := offset(from)
-	if at != 0 && (at >= t.history.End() || !slices.Contains(t.factsAround(at), at)) {
+	if at != 0 && !slices.Contains(t.factsAround(at), at) {
 		at = 0
 	}
 	var f fact

@@ -264,3 +264,17 @@ func TestANameOrAKeyIsFoundAsItWasTyped(t *testing.T) {
 		}
 	}
 }
+
+// A new leader's store may be older than the one that the last page read, and end before the page's place in a task.
+func TestAPlaceBeyondAStoredTaskCountsNoEntryAgain(t *testing.T) {
+	l := new(leader)
+	l.bookWith(0, "Ann", []byte("{}"), "r1")
+	end := ledger.Open(&ledger.Env{Store: l}, trip(0)).End()
+	for offset, counts := range map[uint64]bool{0: true, end: false, end + 100: false} {
+		page := &wire.SurveyPage{Place: &wire.FeedPlace{Replay: &wire.ReplayPlace{Key: ledger.TaskPrefix(trip(0)), Offset: offset}}}
+		AddUpTasks(l, nil, namespace, &v1.ListSpendingRequest{}, 0, page)
+		if !page.Place.Done || len(page.Totals) > 0 != counts {
+			t.Errorf("from %d of %d bytes, the totals are %v and the place is %v", offset, end, page.Totals, page.Place)
+		}
+	}
+}
