@@ -1,6 +1,6 @@
 # What the fixes of 0.8.0 cost
 
-[The headline workloads](../docs/performance.md#results) ran three times each, in turn with 0.7.0, on a quiet host. None shows a cost beyond the noise.
+[The headline workloads](figures-of-0.7-and-0.8.md) ran three times each, in turn with 0.7.0, on a quiet host. None shows a cost beyond the noise.
 Two earlier sets of runs were on a busy host, and say little. The second of them found [CI12](bugs/CI12-the-fleet-waits-for-a-claim-that-needs-a-person.md).
 
 Half of that fleet's attempts pay for PY4, at the tenth of its calls that go to a lookup provider. In two runs, one and three of its 5,000 orphaned claims were left for a person.
