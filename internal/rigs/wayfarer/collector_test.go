@@ -15,3 +15,11 @@ func TestTheGeneratorCollectsBeforeAWindowThatBeginsInTheWarmUp(t *testing.T) {
 		t.Errorf("it collects at %v", at)
 	}
 }
+
+func TestTheGeneratorDoesNotCollectIfTheWholeRunFitsItsRoom(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	w := &workload.Workload{Warmup: 35 * time.Second, Duration: 65 * time.Second, EffectsPerS: 100}
+	if c := newCollector(w, 1); c.planned > 0 || c.room < 65*100*garbagePerEffect {
+		t.Errorf("it collects at %v, and has room for %d bytes", c.planned, c.room)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -26,8 +27,9 @@ const (
 	// AssistCommand is the argument with which the program must call Assist.
 	AssistCommand = "assist"
 
-	// With more workers than this, each collection of garbage would stall a process for too long.
-	mostWorkersInAProcess = 4000
+	// With more of either, each collection of garbage would stall a process for too long. At 15,000 effects a second
+	// that outlasted its leases. See journal/bugs/CP1-the-generator-stands-still-at-high-rates.md.
+	mostWorkersInAProcess, mostEffectsPerSInAProcess = 4000, 6000
 	// filesForOthers are kept for all but the workers.
 	filesForOthers = 512
 	// startAfter lets every process hear the time to start before it has come.
@@ -38,12 +40,13 @@ const (
 // gets about a request a second from it. The sockets of dead workers may add half as many.
 func processesFor(w *workload.Workload, nodeCount, files int) int {
 	const requestsPerEffect = 6
-	each := nodeCount
+	each, forRate := nodeCount, 1
 	if w.ClosedTrips == 0 {
 		each = min(nodeCount, 3+int(requestsPerEffect*w.EffectsPerS)/w.Workers)
+		forRate = min(int(math.Ceil(w.EffectsPerS/mostEffectsPerSInAProcess)), w.Workers)
 	}
 	workers := min(max(2*(files-filesForOthers)/(3*each), 1), mostWorkersInAProcess)
-	return (w.Workers + workers - 1) / workers
+	return max((w.Workers+workers-1)/workers, forRate)
 }
 
 // countProcesses returns how many share the run.
