@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import lab
+import packets
 from harness import Msg as Node
 from machines import Machines
 
@@ -26,7 +27,8 @@ class Faults:
         crash term crash_most crash_all reboot all_reboot
         freeze freeze_all stutter starve
         cut_off cut_link cut_all mute deaf split flap slow_links
-        slow_drives hang hang_all
+        lossy lossy_all unreachable
+        slow_drives hang hang_all failing_drives
         power_one power_most power_all outrun_power power_beside_a_dead_node
         wipe old_folder false_majority hidden_write outrun_old_disk
         full_one full_all full_rebuild
@@ -219,6 +221,27 @@ class Faults:
                 self.linger(0.02, 0.08)
             time.sleep(0.008)
 
+    # Packets
+
+    def lose_packets(self, nodes: Sequence[Node]) -> None:
+        """Those of clients and peers alike."""
+        addrs = [addr for node in nodes for addr in (node.addr, node.peer)]
+        with packets.dropping(packets.to_and_from(*addrs), self.dice.choice([1, 2, 10, 30])):
+            self.linger(3, 8)
+            self.meanwhile()
+
+    def lossy(self, *nodes: Node) -> None:
+        self.lose_packets(self.minority(nodes))
+
+    def lossy_all(self, *nodes: Node) -> None:
+        self.lose_packets(nodes)
+
+    def unreachable(self, *nodes: Node) -> None:
+        """Clients lose their requests or their answers, while the nodes hear each other. Both may arrive late."""
+        ways = packets.to_and_from(*(node.addr for node in self.dice.choice([nodes[:1], nodes[:1], nodes])))
+        with packets.dropping(self.dice.sample(ways, self.dice.randint(1, 2))):
+            self.linger(0.5, self.dice.choice([3, 8]))
+
     # Drives
 
     @contextlib.contextmanager
@@ -254,6 +277,17 @@ class Faults:
             began = time.time()
             self.linger(0.3, self.dice.choice([3, 12]))
             self.outages.append((began, time.time()))
+
+    def failing_drives(self, *nodes: Node) -> None:
+        """Some writes or flushes end with an error, and are lost. A node may stop. Then the power fails."""
+        self.await_whole()
+        failing = self.dice.choice([nodes[:1], nodes[:2], nodes])
+        for node in failing:
+            node.drive.order(f"fail {self.dice.choice([2, 20, 100])}")
+        self.linger(1, 3)
+        self.cluster.cut_power_dead_or_alive(*failing)
+        self.cluster.start(*failing)
+        self.await_whole()
 
     # Power
 

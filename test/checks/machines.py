@@ -15,12 +15,16 @@ from harness import Msg
 
 FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
 DATA_MIB, WITNESS_MIB = 3000, 32
+FILE_SYSTEMS = {  # How each is made, and mounted
+    "ext4": ("mkfs.ext4 -q -F -m0 -b4096 -E nodiscard,assume_storage_prezeroed=1", "loop,errors=remount-ro"),
+    "xfs": ("mkfs.xfs -q -f -K", "loop"),
+}
 
 
 class Drive:
-    """An ext4 file system at `folder`, on the program in disk/. Its orders are described there."""
+    """A file system at `folder`, on the program in disk/. Its orders are described there."""
 
-    def __init__(self, program: Path, folder: Path, mebibytes: int) -> None:
+    def __init__(self, program: Path, folder: Path, mebibytes: int, fs: str = "ext4") -> None:
         self.folder, self.image, self.filler = folder, Path(f"{folder}.img"), folder / "filler"
         self.lock = threading.Lock()
         folder.mkdir()
@@ -28,8 +32,8 @@ class Drive:
         pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, start_new_session=True)
         self.process = subprocess.Popen([program, self.image, str(mebibytes)], **pipes)
         self.process.stdout.readline()
-        blank = "nodiscard,assume_storage_prezeroed=1"
-        subprocess.run(["mkfs.ext4", "-q", "-F", "-m0", "-b4096", "-E", blank, self.image], check=True)
+        make, self.options = FILE_SYSTEMS[fs]
+        subprocess.run([*make.split(), self.image], check=True)
         self.mount()
 
     def order(self, words: str) -> int:
@@ -38,7 +42,7 @@ class Drive:
             return int(self.process.stdout.readline())
 
     def mount(self) -> None:
-        subprocess.run(["mount", "-o", "loop,errors=remount-ro", self.image, self.folder], check=True)
+        subprocess.run(["mount", "-o", self.options, self.image, self.folder], check=True)
 
     def boot(self) -> None:
         """Follows a cut."""
@@ -98,15 +102,22 @@ class Machines(lab.Lab):
     """Each node has a `drive`. Its `drives` are that and, with `witness`, a second for its lasting witness."""
 
     def __init__(
-        self, binary: Path, racks: str, flags: Sequence[str], secured: bool, witness: bool, wrapper: Sequence[str]
+        self,
+        binary: Path,
+        racks: str,
+        flags: Sequence[str],
+        secured: bool,
+        witness: bool,
+        wrapper: Sequence[str],
+        fs: str,
     ) -> None:
-        self.witness, self.wrapper, self.lost_sectors = witness, wrapper, 0
+        self.witness, self.wrapper, self.fs, self.lost_sectors = witness, wrapper, fs, 0
         self.links_of = SecuredLinks if secured else lab.Links
         super().__init__(binary, racks, flags, links=True, certs=secured)
 
     def add(self, rack: str) -> Msg:
         node, program = super().add(rack), self.binary.with_name("disk")
-        node.drive = Drive(program, Path(node.data), DATA_MIB)
+        node.drive = Drive(program, Path(node.data), DATA_MIB, self.fs)
         node.drives = [node.drive]
         node.data = node.args[node.args.index("--data") + 1] = f"{node.data}/data"
         if self.witness:
@@ -122,6 +133,9 @@ class Machines(lab.Lab):
     def cut_power(self, *nodes: Msg, roll_back: Msg | None = None) -> None:
         """Leaves the nodes stopped. The drive of `roll_back` comes back as it was at its snapshot, block for block."""
         self.expect_alive(*nodes)
+        self.cut_power_dead_or_alive(*nodes, roll_back=roll_back)
+
+    def cut_power_dead_or_alive(self, *nodes: Msg, roll_back: Msg | None = None) -> None:
         drives = [drive for node in nodes for drive in node.drives]
         self.lost_sectors += sum(drive.order("cut") for drive in drives)
         for node in nodes:

@@ -16,8 +16,9 @@ from types import ModuleType
 HERE = Path(__file__).resolve().parent
 sys.path.append(str(HERE / "blackbox"))
 import lab
+import packets
 from faults import Faults
-from machines import Machines
+from machines import FILE_SYSTEMS, Machines
 
 LOADS = sorted(path.parent.name for path in HERE.glob("*/drive.py"))
 
@@ -35,6 +36,7 @@ def arguments() -> tuple[ModuleType, argparse.Namespace]:
     add("--seconds", type=int, default=300, help="of faults")
     add("--faults", help=f"none, or some of {', '.join(Faults.KINDS + Faults.OF_MEMBERS + Faults.ON_REQUEST)}")
     add("--witness", action="store_true", help="gives each node a lasting witness on a second drive")
+    add("--fs", choices=FILE_SYSTEMS, default="ext4", help="of the data folders")
     add("--racks", default="abc", help="a letter for each node")
     add("--replicas", type=int, default=3)
     add("--partitions", type=int, default=load.PARTITIONS)
@@ -59,8 +61,10 @@ def record(load: ModuleType, args: argparse.Namespace, binary: Path, folder: Pat
     """Returns what the nodes were seen to do wrong."""
     lab.built(binary, "disk", "./test/checks/disk")
     flags, wrong = ["--shards", args.shards, *load.FLAGS, *args.flags.split()], []
-    with Machines(binary, args.racks, flags, args.secured, args.witness, args.wrapper.split()) as cluster:
+    with Machines(binary, args.racks, flags, args.secured, args.witness, args.wrapper.split(), args.fs) as cluster:
         faults = Faults(cluster, args.seed, kinds_of(load, args.faults), args.replicas)
+        for node in cluster.nodes if hasattr(load, "first_program") else ():
+            node.binary = load.first_program(args)
         try:
             cluster.found(args.partitions, args.replicas)
             load.record(cluster, faults, args, folder)
@@ -75,8 +79,10 @@ def record(load: ModuleType, args: argparse.Namespace, binary: Path, folder: Pat
         for node in cluster.everyone:
             said = cluster.said(node, ever=True)
             wrong += [f"{node.name}: {line[:300]}" for line in said if re.match("panic|fatal error", line)]
+        others = (cluster.folder / "log").read_text(errors="replace").splitlines()
+        wrong += [f"a client or relay: {line[:300]}" for line in others if re.match("panic|fatal error", line)]
         print("faults:", dict(collections.Counter(fault["name"] for fault in faults.struck)))
-        print("power cuts dropped", cluster.lost_sectors, "sectors")
+        print("power cuts dropped", cluster.lost_sectors, "sectors, and the network", packets.dropped, "packets")
     return wrong
 
 

@@ -29,6 +29,7 @@ type drive struct {
 	flushed, cached  image
 	atBoot, snapshot image
 	delay            time.Duration
+	failsPercent     int
 	hung, lies       bool
 	flushedAt        time.Time
 }
@@ -44,6 +45,12 @@ func (d *drive) lockAwake() {
 	for d.hung {
 		d.awake.Wait()
 	}
+}
+
+func (d *drive) fails() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return rand.IntN(100) < d.failsPercent
 }
 
 var blank [blockSize]byte

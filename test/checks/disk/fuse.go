@@ -59,6 +59,9 @@ func serve(fd int, d *drive) {
 }
 
 func answer(d *drive, op uint32, in []byte) (out []byte, errno syscall.Errno) {
+	if (op == opWrite || op == opFsync) && d.fails() {
+		return nil, syscall.EIO
+	}
 	switch op {
 	case opInit:
 		out = make([]byte, 64)

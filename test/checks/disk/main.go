@@ -10,6 +10,7 @@
 //	delay MS   each flush takes that long
 //	hang       nothing is answered until "wake"
 //	wake
+//	fail N     that percentage of writes and flushes ends with an error and does nothing, until the next boot
 //	cut        the power fails. It hangs, and answers with the number of sectors that it lost.
 //	boot       it shows what outlasted the cut, and forgets all that was written since
 //	snapshot   it remembers what has been flushed
@@ -19,6 +20,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"log"
 	"os"
@@ -49,19 +51,22 @@ func obey(d *drive, order string) (lostSectors int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	defer d.awake.Broadcast()
-	switch verb, number, _ := strings.Cut(order, " "); verb {
+	verb, digits, _ := strings.Cut(order, " ")
+	number, err := strconv.Atoi(cmp.Or(digits, "0"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	switch verb {
 	case "delay":
-		ms, err := strconv.Atoi(number)
-		if err != nil {
-			log.Fatal(err)
-		}
-		d.delay = time.Duration(ms) * time.Millisecond
+		d.delay = time.Duration(number) * time.Millisecond
+	case "fail":
+		d.failsPercent = number
 	case "hang", "wake":
 		d.hung = verb == "hang"
 	case "cut":
 		return d.cut()
 	case "boot":
-		d.flushed, d.cached, d.atBoot = d.atBoot, image{}, nil
+		d.flushed, d.cached, d.atBoot, d.failsPercent = d.atBoot, image{}, nil, 0
 	case "snapshot":
 		d.snapshot = d.flushed.clone()
 	case "rollback":

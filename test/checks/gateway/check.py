@@ -62,6 +62,17 @@ def of_a_request(r: dict, made: dict, sent: dict) -> Iterator[tuple]:
             yield "handed another request's answer", r["job"], r["attempt"]
 
 
+def of_the_causes(record: dict) -> Iterator[tuple]:
+    """Each effect needs an earlier request in the same words that was not told no."""
+    may_act = collections.defaultdict(list)
+    for r in record["requests"].values():
+        if r["verb"] == "POST" and r["outcome"] not in ("refused", "declined", "repeated", "kept"):
+            may_act[r["job"], r["route"], r["body"]["text"]].append(r["t"])
+    for e in record["made"].values():
+        if min(may_act[e["job"], e["route"], e["body"]["text"]], default=math.inf) > e["t"]:
+            yield "made, though each request for it was told no", e["job"], e["route"]
+
+
 def of_the_end(record: dict) -> Iterator[tuple]:
     """A job that is not listed gets a definite answer, which names what stands."""
     last = {(r["job"], r["route"]): r for r in record["requests"].values() if r["last"]}
@@ -81,7 +92,7 @@ def complaints(record: dict) -> list[tuple]:
     sent = collections.defaultdict(list)
     for effect in record["made"].values():
         sent[effect["attempt"]].append(effect)
-    found = [*of_the_books(record), *of_the_end(record)]
+    found = [*of_the_books(record), *of_the_causes(record), *of_the_end(record)]
     found += [c for r in record["requests"].values() for c in of_a_request(r, record["made"], sent)]
     return found + [("a gateway exited by itself", e["exited"]) for e in record["gateway"] if e["exited"] is not None]
 
@@ -96,6 +107,7 @@ def forgeries(record: dict) -> Iterator[tuple[str, dict]]:
         "made twice": lambda f: f["made"].update({0: f["made"][number] | {"attempt": None}}),
         "two jobs have one fitter": lambda f: f["made"].update({0: visit | {"job": "other"}}),
         "told of an effect that is not its job's": lambda f: f["made"].pop(number),
+        "made, though each request for it was told no": lambda f: f["made"][number].update(t=0),
         "it acted, and was told refused": lambda f: f["requests"][key].update(outcome="refused"),
         "handed another request's answer": lambda f: f["requests"][key]["body"].update(text=2),
         "an effect stands, and its job is not told": lambda f: f["requests"][stands].update(outcome="declined"),
@@ -109,6 +121,7 @@ def main(folder: Path) -> int:
     requests = record["requests"].values()
     errors = (r["answer"].get("error") if r["outcome"] == "refused" and r["answer"] else "" for r in requests)
     print(dict(collections.Counter(f"{r['outcome']} {e}".strip() for r, e in zip(requests, errors, strict=True))))
+    print("effects:", dict(collections.Counter(e["route"] for e in record["made"].values())))
     print(len(record["made"]), "effects;", len(set(record["listed"])), "jobs are listed")
     print("gateways:", dict(collections.Counter(e["signal"] for e in record["gateway"])))
     found = complaints(record)

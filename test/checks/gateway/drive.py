@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import threading
@@ -14,28 +15,56 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import check
+from relays import Relays
 from shop import Shop
 
 SECURED, FLAGS, PARTITIONS = True, [], 12
 CONFIG = Path(__file__).with_name("apis.json")
 # A mail in doubt holds up its task, so it comes last.
 ROUTES = "/payouts", "/alerts", "/refunds", "/tickets", "/pulls", "/visits", "/mails"
+TOOLS = "wire", "file"  # Every third job calls these over MCP instead.
 judge, show = check.main, check.show
 
 
 def options(parser):
     parser.add_argument("--agents", type=int, default=40)
+    parser.add_argument("--relays", type=int, default=0, help="up to 3, which carry the gateways, and fail too")
+
+
+def call_api(connection, verb, path, body, headers):
+    connection.request(verb, "/shop" + path, body and json.dumps(body), headers)
+    response = connection.getresponse()
+    return response.getheader("Intentledger-Outcome"), response.status, json.loads(response.read() or "null")
+
+
+def call_tool(connection, verb, name, arguments, headers):
+    """Reads a tool's result as the outcome that a REST API's agent would get."""
+    message = dict(jsonrpc="2.0", id=1, method="tools/call", params=dict(name=name, arguments=arguments))
+    connection.request(verb, "/tools", json.dumps(message), headers | {"Accept": "application/json, text/event-stream"})
+    response = connection.getresponse()
+    body = response.read().decode()
+    if response.status != 200 or not (result := json.loads(body.rpartition("data: ")[2] or "{}").get("result")):
+        return "unknown", 504, dict(error=body)
+    text = "\n".join(part["text"] for part in result["content"])
+    record = (found := re.search(r'\{[^{}]*"id": ?\d+[^{}]*\}', text)) and json.loads(found[0])
+    if text.startswith("Outcome unknown:"):
+        return "unknown", 504, dict(error=text)
+    if text.startswith("Not done:"):
+        return "refused", 409 if record else 503, dict(error="tool", stands=record, text=text)
+    if result.get("isError"):
+        return "declined", 402, dict(error=text)
+    return "repeated" if "already made" in text else "done", 200, record or dict(text=text)
 
 
 class Gateways:
-    def __init__(self, cluster, ports, note):
+    def __init__(self, cluster, relays, ports, note):
+        self.relays = relays
         self.cluster, self.note, self.over = cluster, note, threading.Event()
         self.processes = {port: self.start(port) for port in ports}
 
     def start(self, port):
-        secrets = ["--ca", self.cluster.certs / "ca.crt"] if self.cluster.certs else []
-        flags = ["--config", CONFIG, "--listen", f"127.0.0.1:{port}", "--addr", ",".join(self.cluster.addrs), *secrets]
-        return self.cluster.spawn([self.cluster.binary, "gateway", *flags])
+        flags = ["--config", CONFIG, "--listen", f"127.0.0.1:{port}"]
+        return self.cluster.spawn([*self.relays.before_client(port // 3 % 3), self.cluster.binary, "gateway", *flags])
 
     def harass(self):
         """A pause outlasts a lease, and stays within the shop's late-call bound."""
@@ -59,10 +88,7 @@ class Gateways:
         connection.timeout = 30 if last or random.random() < 0.95 else random.uniform(0.01, 0.3)
         try:
             headers = {"X-Job": job, "X-Try": attempt, "Content-Type": "application/json"}
-            connection.request(verb, "/shop" + path, body and json.dumps(body), headers)
-            response = connection.getresponse()
-            answer = json.loads(response.read() or "null")
-            outcome, status = response.getheader("Intentledger-Outcome"), response.status
+            outcome, status, answer = (call_tool if path in TOOLS else call_api)(connection, verb, path, body, headers)
         except (OSError, http.client.HTTPException):
             pass
         connection.close()
@@ -81,8 +107,10 @@ class Gateways:
 def work(gateways, job, dice, last=False):
     """One delivery of a job. It may word each request anew."""
     fixed = random.Random(job)
-    for route in ROUTES:
+    for route in ROUTES if int(job.split("-")[1]) % 3 else TOOLS:
         body = dict(subject="case", text=0 if last else dice.choice([0, 0, 0, 1]), branch=job + route)
+        if route in TOOLS:  # No header reaches an MCP server.
+            body |= dict(job=job)
         if route == "/visits":  # Neighbouring jobs want the same fitter.
             body |= dict(subject=f"fitter-{int(job.split('-')[1]) // 4}", day=f"2031-05-0{fixed.randint(1, 2)}")
         if route == "/refunds":  # The text is its key, and the sale has room for only one.
@@ -104,12 +132,14 @@ def record(cluster, faults, args, folder):
         shop = Shop(cluster.base + 49, note)
         threading.Thread(target=shop.serve_forever, daemon=True).start()
         os.environ["SHOP"] = f"http://127.0.0.1:{cluster.base + 49}"
+        os.environ["INTENTLEDGER_ADDR"] = ",".join(cluster.addrs)
         if cluster.certs:
-            os.environ["INTENTLEDGER_KEY"] = cluster.key
+            os.environ.update(INTENTLEDGER_CA=str(cluster.certs / "ca.crt"), INTENTLEDGER_KEY=cluster.key)
         subprocess.run(
             [cluster.binary, "gateway", "--config", CONFIG, "--check"], check=True, stdout=subprocess.DEVNULL
         )
-        gateways = Gateways(cluster, [int(cluster.addr(15 - n).split(":")[1]) for n in range(3)], note)
+        relays = Relays(cluster, args.relays)
+        gateways = Gateways(cluster, relays, [int(cluster.addr(15 - n).split(":")[1]) for n in range(3)], note)
 
         def agent(number):
             dice = random.Random(f"{args.seed}.{number}")
@@ -127,6 +157,7 @@ def record(cluster, faults, args, folder):
                 gateways.over.set()
             for thread in running:
                 thread.result()
+        relays.calm()
         shop.fails = False
         faults.finish()
         time.sleep(20)  # The shop's late-call bound

@@ -1,4 +1,4 @@
-"""A REST API that keeps its own books, and fails before acting, after acting, or by acting late."""
+"""A REST API and an MCP server that keep their own books, and fail before acting, after acting, or by acting late."""
 
 import contextlib
 import itertools
@@ -9,6 +9,16 @@ import time
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlparse
+
+TEXTS = {name: {"type": "string"} for name in ("job", "subject", "branch", "key", "ref")}
+SCHEMA = {"type": "object", "properties": TEXTS | {"text": {"type": "integer"}}}
+MCP_ANSWERS = {
+    "initialize": dict(
+        protocolVersion="2025-06-18", capabilities=dict(tools={}), serverInfo=dict(name="shop", version="1")
+    ),
+    "tools/list": dict(tools=[dict(name=name, inputSchema=SCHEMA) for name in ("wire", "file", "search")]),
+    "ping": {},
+}
 
 
 class Shop(ThreadingHTTPServer):
@@ -45,20 +55,48 @@ class Shop(ThreadingHTTPServer):
         with self.lock:
             return 200, [record for record in self.made.values() if record.get(field) == value]
 
+    def call_tool(self, name: str, arguments: dict) -> dict:
+        if name == "search":
+            status, body = 200, dict(found=self.search("ref", arguments["ref"])[1])
+        else:
+            status, body = self.make(name, arguments, arguments["job"], None, arguments.get("key"))
+        return dict(content=[dict(type="text", text=json.dumps(body))], isError=status == 402)
+
 
 class Handler(BaseHTTPRequestHandler):
     server: Shop
 
     def do_POST(self) -> None:
         text = self.rfile.read(length := int(self.headers["Content-Length"]))
-        if len(text) == length:  # Otherwise the gateway has died.
+        if len(text) < length:  # The gateway has died.
+            return
+        if self.path == "/mcp":
+            self.serve_mcp(json.loads(text))
+        else:
             names = [self.headers[name] for name in ("X-Job", "X-Try", "Idempotency-Key")]
             self.serve(lambda: self.server.make(self.path, json.loads(text), *names))
 
+    def serve_mcp(self, message: dict) -> None:
+        method, params, envelope = message["method"], message.get("params"), dict(jsonrpc="2.0", id=message.get("id"))
+        if "id" not in message:
+            self.answer(202, None)
+        elif method == "tools/call":
+            self.serve(
+                lambda: (200, envelope | dict(result=self.server.call_tool(params["name"], params["arguments"])))
+            )
+        elif method in MCP_ANSWERS:
+            self.answer(200, envelope | dict(result=MCP_ANSWERS[method]))
+        else:
+            self.answer(200, envelope | dict(error=dict(code=-32601, message="no such method")))
+
     def do_DELETE(self) -> None:
+        if self.path == "/mcp":
+            return self.answer(405, None)
         self.serve(lambda: self.server.cancel(int(self.path.rpartition("/")[2])))
 
     def do_GET(self) -> None:
+        if self.path == "/mcp":
+            return self.answer(405, None)
         self.serve(lambda: self.server.search(*parse_qsl(urlparse(self.path).query)[0]))
 
     def serve(self, act: Callable[[], tuple[int, object]]) -> None:
@@ -68,14 +106,17 @@ class Handler(BaseHTTPRequestHandler):
         status, body = {"before": (500, None), "throttle": (429, None)}.get(fault) or act()
         if fault == "after":
             status, body = 500, None
+        if fault != "hang up":
+            self.answer(status, body)
+
+    def answer(self, status: int, body: object) -> None:
         text = b"" if body is None else json.dumps(body).encode()
         with contextlib.suppress(OSError):
-            if fault != "hang up":
-                self.send_response(status)
-                self.send_header("Content-Type", "application/json")
-                self.send_header("Content-Length", str(len(text)))
-                self.end_headers()
-                self.wfile.write(text)
+            self.send_response(status)
+            self.send_header("Content-Type", "application/json")
+            self.send_header("Content-Length", str(len(text)))
+            self.end_headers()
+            self.wfile.write(text)
 
     def log_message(self, *_: object) -> None:
         pass

@@ -15,23 +15,26 @@ ROLES = ("calm", 48), ("chaos", 16), ("chaos", 16), ("chore", 0)
 
 
 class Crew:
-    def __init__(self, cluster, go_worker, hub, record):
+    def __init__(self, cluster, relays, go_worker, hub, record):
+        self.relays = relays
         self.cluster, self.hub, self.record, self.mortal, self.over = cluster, hub, record, {}, threading.Event()
         self.commands = {sdk: [sys.executable, WORKERS / "worker.py", sdk] for sdk in ("pysync", "pyasync")}
         self.commands |= dict(ts=["node", WORKERS / "worker.mjs"], go=[go_worker])
 
     def __enter__(self):
-        for seat in [(sdk, *role) for sdk in self.commands for role in ROLES] + [("ts", "steady", 0)]:
-            threading.Thread(target=self.keep, args=seat, daemon=True).start()
+        seats = [(sdk, *role) for sdk in self.commands for role in ROLES] + [("ts", "steady", 0)]
+        for number, seat in enumerate(seats):
+            threading.Thread(target=self.keep, args=(number, *seat), daemon=True).start()
         threading.Thread(target=self.harass, daemon=True).start()
 
     def __exit__(self, *_):
         self.over.set()
 
-    def keep(self, sdk, role, agents):
+    def keep(self, number, sdk, role, agents):
+        command = [*self.relays.before_client(number), *self.commands[sdk], role, str(agents), self.hub]
         with contextlib.suppress(OSError, lab.harness.Broken):  # The hub or the cluster has ended.
             while not self.over.wait(0.3):
-                process = self.cluster.spawn([*self.commands[sdk], role, str(agents), self.hub])
+                process = self.cluster.spawn(command)
                 name = f"w0/{sdk}-{role}/{process.pid}"
                 if role in ("chaos", "chore"):
                     self.mortal[threading.get_ident()] = process, name

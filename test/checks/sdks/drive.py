@@ -10,12 +10,14 @@ import check
 import lab
 from crew import Crew
 from plain import OPENER
+from relays import Relays
 
 SECURED, FLAGS, PARTITIONS = True, [], 12
 
 
 def options(parser):
     parser.add_argument("--rate", default="8", help="contested tasks a second")
+    parser.add_argument("--relays", type=int, default=0, help="up to 4, which carry most workers, and fail too")
 
 
 def record(cluster, faults, args, folder):
@@ -37,9 +39,11 @@ def record(cluster, faults, args, folder):
 
     lab.eventually(listens, "the hub")
     faults.note = note
-    with Crew(cluster, go_worker, listen, note):
+    relays = Relays(cluster, args.relays)
+    with Crew(cluster, relays, go_worker, listen, note):
         time.sleep(8)
         faults.play(args.seconds)
+        relays.calm()
         hub.stdin.close()
         hub.stdout.readline()  # The steps have ended, and the last reads are to come from the disks.
         faults.finish()
