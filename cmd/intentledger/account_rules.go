@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -38,7 +38,7 @@ func runAccountRequire(ctx context.Context, args []string) error {
 	if err := f.parse(args); err != nil {
 		return err
 	}
-	rule.Kind = ledger.Normalize(rule.Kind)
+	rule.Kind = naming.Normalize(rule.Kind)
 	edits := rule.SizeVT() > 0 || *drop
 	if edits && (rule.Provider+rule.Kind == "" || rule.Account == "" && !rule.Exclusive) {
 		return f.mistake("a rule has --account or --exclusive, and --provider or --kind")

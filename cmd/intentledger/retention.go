@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -110,7 +110,7 @@ func runRetentionSet(ctx context.Context, args []string) error {
 // restate keeps the units that a change does not name. Without its unit, a slot may pass for time, and its task be erased.
 func restate(old, changed []*v1.KindUnit) []*v1.KindUnit {
 	kept := slices.DeleteFunc(slices.Clone(old), func(k *v1.KindUnit) bool {
-		return slices.ContainsFunc(changed, func(other *v1.KindUnit) bool { return ledger.Normalize(other.Kind) == ledger.Normalize(k.Kind) })
+		return slices.ContainsFunc(changed, func(other *v1.KindUnit) bool { return naming.Normalize(other.Kind) == naming.Normalize(k.Kind) })
 	})
 	return slices.DeleteFunc(append(kept, changed...), func(k *v1.KindUnit) bool { return k.Unit == v1.SpanUnit_SPAN_UNIT_UNSPECIFIED })
 }

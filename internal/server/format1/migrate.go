@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/server/storage"
 )
 
@@ -170,7 +171,7 @@ func (m *groupMigration) archiveHolds(prefix []byte) (bool, error) {
 		return false, fmt.Errorf("the history under key %q: %w", prefix, err)
 	}
 	for _, c := range t.claims {
-		if ledger.Normalize(c.slot.kind) != c.slot.kind || ledger.Normalize(c.slot.subject) != c.slot.subject {
+		if naming.Normalize(c.slot.kind) != c.slot.kind || naming.Normalize(c.slot.subject) != c.slot.subject {
 			return false, nil
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/accounts/calendar"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/server/wire"
 )
 
@@ -163,12 +164,12 @@ func (c *checker) accountRules(r *v1.SetProviderRequest) {
 		c.text(".kind", rule.GetKind(), MaxNameBytes)
 		c.text(".account", rule.GetAccount(), MaxNameBytes)
 		switch {
-		case rule.GetProvider()+Normalize(rule.GetKind()) == "":
+		case rule.GetProvider()+naming.Normalize(rule.GetKind()) == "":
 			c.fail("", "needs a provider or a kind")
 		case rule.Account == "" && !rule.Exclusive:
 			c.fail("", "needs an account, or exclusive")
 		default:
-			rule.Kind = Normalize(rule.Kind)
+			rule.Kind = naming.Normalize(rule.Kind)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/server/wire"
 )
 
@@ -85,7 +86,7 @@ func (x *call) refuseAsEarly(u *unmetNeed) *v1.Result {
 
 // precedes reports whether a call of a turn is one that another must come after.
 func (c *turnCall) precedes(earlier *v1.Need) bool {
-	return c.meets(earlier) && (earlier.Key == "" || sameKey(earlier.Key, c.Claim.Terms.GetKey()))
+	return c.meets(earlier) && (earlier.Key == "" || naming.SameKey(earlier.Key, c.Claim.Terms.GetKey()))
 }
 
 // plans reports whether one of the turn's calls so far is that.

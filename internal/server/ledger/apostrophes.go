@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"slices"
-	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/server/wire"
 )
 
@@ -12,48 +12,10 @@ import (
 // the mark, and its results are stored, so they cannot change. A request's kind and subject therefore take on the spelling
 // that its task already has for them.
 
-const acuteMark = "\u0301"
-
-// otherSpellings returns what Normalize would have made of a subject with the other sign.
-func otherSpellings(subject string) (others []string) {
-	if !strings.Contains(subject, "'") && !strings.Contains(subject, acuteMark) {
-		return nil
-	}
-	name := subject
-	if rest, ok := strings.CutPrefix(subject, acuteMark); ok {
-		name = "'" + rest
-	}
-	// The sign has become a space and the mark, so a space before it is lost.
-	plain := []string{strings.ReplaceAll(name, " "+acuteMark, "'"), strings.ReplaceAll(name, " "+acuteMark, " '")}
-	for _, other := range append(plain, withAcuteSigns(plain[0])...) {
-		if other != subject && !slices.Contains(others, other) {
-			others = append(others, other)
-		}
-	}
-	return others
-}
-
-// mixedSigns is the most apostrophes in a name for which every mix of the two signs is tried.
-const mixedSigns = 4
-
-// withAcuteSigns returns what Normalize makes of a name with ´ for all of its apostrophes, and for each choice of them.
-func withAcuteSigns(name string) []string {
-	all, pieces := []string{Normalize(strings.ReplaceAll(name, "'", "´"))}, strings.Split(name, "'")
-	for choice := 1; len(pieces)-1 <= mixedSigns && choice < 1<<(len(pieces)-1)-1; choice++ {
-		var mixed strings.Builder
-		mixed.WriteString(pieces[0])
-		for i, piece := range pieces[1:] {
-			mixed.WriteString([]string{"'", "´"}[choice>>i&1] + piece)
-		}
-		all = append(all, Normalize(mixed.String()))
-	}
-	return all
-}
-
 // spellings returns a slot, and then the same with each other spelling of its kind and subject.
 func spellings(s slot) (all []slot) {
-	for _, kind := range append([]string{s.kind}, otherSpellings(s.kind)...) {
-		for _, subject := range append([]string{s.subject}, otherSpellings(s.subject)...) {
+	for _, kind := range append([]string{s.kind}, naming.OtherSpellings(s.kind)...) {
+		for _, subject := range append([]string{s.subject}, naming.OtherSpellings(s.subject)...) {
 			other := s
 			other.kind, other.subject = kind, subject
 			all = append(all, other)
@@ -63,7 +25,7 @@ func spellings(s slot) (all []slot) {
 }
 
 func hasOtherSpellings(in *v1.Intent) bool {
-	return otherSpellings(in.GetKind()) != nil || otherSpellings(in.GetSubject()) != nil
+	return naming.OtherSpellings(in.GetKind()) != nil || naming.OtherSpellings(in.GetSubject()) != nil
 }
 
 // respelled returns a command, or a copy of it whose intents are spelled as in the task.
@@ -108,7 +70,7 @@ func (t rulebook) spellingInUse(s slot, earlier namedSlots) slot {
 
 // kindInUse prefers the spelling of what stands to that of what has gone.
 func (t rulebook) kindInUse(kind string, earlier namedSlots) string {
-	all := append([]string{kind}, otherSpellings(kind)...)
+	all := append([]string{kind}, naming.OtherSpellings(kind)...)
 	for _, spelled := range all {
 		if len(t.holders(new(slot{kind: spelled}.atAnyTime()))) > 0 || earlier[slot{kind: spelled}] {
 			return spelled

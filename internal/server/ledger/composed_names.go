@@ -2,13 +2,11 @@ package ledger
 
 import (
 	"fmt"
-	"strings"
-	"unicode/utf8"
 
 	"connectrpc.com/connect/v2"
-	"golang.org/x/text/unicode/norm"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/server/wire"
 )
 
@@ -23,10 +21,10 @@ const spellingActor = "its other spelling"
 
 // ReserveComposedName returns the command that reserves the NFC form of a task's name. It is nil if the name is in NFC.
 func ReserveComposedName(task Key) *wire.Command {
-	if isComposed(task.Name) {
+	if naming.IsComposed(task.Name) {
 		return nil
 	}
-	return wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: composedForm(task.Name)}, OtherSpelling: task.Name})
+	return wire.ForReview(task.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: naming.ComposedForm(task.Name)}, OtherSpelling: task.Name})
 }
 
 func (x *call) reserveName(otherSpelling string) *v1.Result {
@@ -47,26 +45,16 @@ func (x *call) reserveName(otherSpelling string) *v1.Result {
 	return x.done()
 }
 
-// composedForm goes by Unicode 15.0, so that all releases agree.
-func composedForm(name string) string {
-	if !strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf }) {
-		return name
-	}
-	return mapAssigned(name, norm.NFC.String)
-}
-
-func isComposed(name string) bool { return composedForm(name) == name }
-
 // refuseNewName is for a request that would make a task or a step, if there is none. step is empty if it names none.
 // A task that has another name, or is older than this rule, may go on naming its steps as it did.
 func (x *call) refuseNewName(step string) (refusal *v1.Result, refused bool) {
 	field, name := "task", x.key.Name
 	switch {
-	case x.env.Level < wire.StatedLevel, isComposed(name) && isComposed(step):
+	case x.env.Level < wire.StatedLevel, naming.IsComposed(name) && naming.IsComposed(step):
 		return nil, false
-	case !x.task.Empty() && (!isComposed(name) || x.mayHoldGuesses() || x.closure != nil || x.findStep(step) != nil):
+	case !x.task.Empty() && (!naming.IsComposed(name) || x.mayHoldGuesses() || x.closure != nil || x.findStep(step) != nil):
 		return nil, false
-	case isComposed(name):
+	case naming.IsComposed(name):
 		field, name = "step", step
 	}
 	return x.errorf(connect.CodeInvalidArgument, "%s %+q is not in Unicode's form NFC, so its other spelling would be another %s; "+

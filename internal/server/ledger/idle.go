@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/clock"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/server/wire"
 )
 
@@ -167,7 +168,7 @@ func PrepareRetention(r *v1.Retention) *v1.Error {
 		c.fail("retention.period_ms", "is over 100 years")
 	}
 	each(&c, "retention.spans", r.Spans, MaxSpanUnits, func(k *v1.KindUnit) {
-		k.Kind = Normalize(k.Kind)
+		k.Kind = naming.Normalize(k.Kind)
 		c.name(".kind", k.Kind)
 		c.enum(".unit", int32(k.Unit), v1.SpanUnit_name)
 	})

@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"intentledger/internal/server/ledger/naming"
+)
 
 // A follow-up may turn up after it was taken never to have happened. Cancelling it would undo its whole sale.
 
@@ -38,7 +42,7 @@ func (t rulebook) leavesOutAPart(sale *claim) bool {
 func (x *call) dropEchoOf(late *claim) {
 	id, sale := string(idIn(x.payload(late.receipt))), x.heir(x.baseOf(late))
 	echo := firstThat(x.partsOf(sale), func(part *claim) bool {
-		return part.at > late.at && part.madeOutside() && !part.failed() && sameKey(part.stated.key, id) &&
+		return part.at > late.at && part.madeOutside() && !part.failed() && naming.SameKey(part.stated.key, id) &&
 			moveOf(part.purpose(), part.details().own) == moveOf(late.purpose(), late.details().own)
 	})
 	if echo == nil || id == "" {

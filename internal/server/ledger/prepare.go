@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/naming"
 )
 
 // Prepare validates an operation, fills in its defaults and normalizes it in place, before
@@ -196,7 +197,7 @@ func (c *checker) intent(prefix string, in *v1.Intent) {
 		c.fail("intent.span", "must have from < to, but has from %d and to %d", span.From, span.To)
 	}
 	if c.ok() {
-		in.Kind, in.Subject = Normalize(in.Kind), Normalize(in.Subject)
+		in.Kind, in.Subject = naming.Normalize(in.Kind), naming.Normalize(in.Subject)
 		c.name("intent.kind, once trimmed and normalized,", in.Kind)
 		c.text("intent.subject, once normalized,", in.Subject, MaxNameBytes)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/naming"
 )
 
 // A key names one call. A refund keeps its key when its sale goes, whatever takes that sale's place.
@@ -59,11 +60,8 @@ func (t rulebook) partWithKey(sale *claim, terms *v1.Terms) *claim {
 }
 
 func (c *claim) hasKey(followUp *v1.Terms) bool {
-	return c.purpose() == followUp.Purpose && sameKey(c.stated.key, followUp.Key)
+	return c.purpose() == followUp.Purpose && naming.SameKey(c.stated.key, followUp.Key)
 }
-
-// sameKey takes café for one key, whether it is spelled with one character or with two.
-func sameKey(a, b string) bool { return a == b || composedForm(a) == composedForm(b) }
 
 // madeWithKey returns the part that has made a follow-up's call and has not failed, or nil. counted says that the task's payments
 // have it in them, so that it can be handed out. A refund of an earlier sale may have gone with that.

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/naming"
 )
 
 // A slot is a normalized intent. With no span it runs from the lowest int64 to the highest.
@@ -36,7 +37,7 @@ func (s *slot) includes(o *slot) bool {
 func (c *claim) heldSlot() slot {
 	held := c.slot
 	if c.oldSpelling {
-		held.kind, held.subject = Normalize(c.kind), Normalize(c.subject)
+		held.kind, held.subject = naming.Normalize(c.kind), naming.Normalize(c.subject)
 	}
 	return held
 }

@@ -6,6 +6,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/core"
+	"intentledger/internal/server/ledger/naming"
 )
 
 // A state is a core.State, and has the number of a v1.ClaimState.
@@ -138,7 +139,7 @@ func (t *taskState) initClaim(c *claim, f *fact, stepName string, epoch uint64) 
 	c.status = status{state: claimed, amount: f.status.amount, rare: f.status.rare, movedMs: f.ms}
 	t.keepNames(c)
 	if t.version == 1 {
-		c.oldSpelling = Normalize(c.kind) != c.kind || Normalize(c.subject) != c.subject
+		c.oldSpelling = naming.Normalize(c.kind) != c.kind || naming.Normalize(c.subject) != c.subject
 	}
 	return c
 }

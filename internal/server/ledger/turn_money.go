@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/naming"
 )
 
 // A turn's follow-ups add up. Of a charge of 300 a turn may refund 80 or 250, but if it asks for both, neither is sent.
@@ -44,7 +45,9 @@ func (u *turn) judgeAfterPlanned(r *v1.ClaimRequest, v *claimVerdict) claimRulin
 		return claimGranted
 	}
 	var first *stated // The call that has the key already.
-	if i := slices.IndexFunc(p.calls, func(call *stated) bool { return call.purpose == r.Terms.Purpose && sameKey(call.key, r.Terms.Key) }); i >= 0 {
+	if i := slices.IndexFunc(p.calls, func(call *stated) bool {
+		return call.purpose == r.Terms.Purpose && naming.SameKey(call.key, r.Terms.Key)
+	}); i >= 0 {
 		first = p.calls[i]
 	} else if part := u.partOnRecord(p, r.Terms); part != nil && !part.failed() {
 		first = part.stated

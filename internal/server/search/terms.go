@@ -10,12 +10,12 @@ import (
 	"strings"
 	"unicode"
 
+	"intentledger/internal/server/ledger/naming"
+
 	"golang.org/x/text/cases"
 	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
-
-	"intentledger/internal/server/ledger"
 )
 
 // Fold drops case and accents, so that "zurich" finds "Zürich".
@@ -54,7 +54,7 @@ type Query struct {
 func NewQuery(text string) Query {
 	text = strings.TrimSpace(text)
 	q := Query{folded: Fold(text), reference: strings.Join(slices.Collect(words(text)), "")}
-	q.keyWords, q.subjectWords = slices.Collect(words(text)), slices.Collect(words(ledger.Normalize(text)))
+	q.keyWords, q.subjectWords = slices.Collect(words(text)), slices.Collect(words(naming.Normalize(text)))
 	return q
 }
 

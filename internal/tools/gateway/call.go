@@ -12,7 +12,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/tools/jsondoc"
 	"intentledger/internal/tools/rules"
 )
@@ -77,7 +77,7 @@ func (c *call) prepare(ctx context.Context) error {
 // stepName names a step for the slot, less its span. So requests for other subjects go side by side, and all that could be
 // retries of each other meet in one step, whichever gateways they come to. See journal/gateway.md.
 func stepName(e *client.Effect, purpose string) string {
-	name := ledger.Normalize(e.Intent.Kind) + ": " + ledger.Normalize(e.Intent.Subject)
+	name := naming.Normalize(e.Intent.Kind) + ": " + naming.Normalize(e.Intent.Subject)
 	if slices.Contains([]client.Purpose{client.Capture, client.Release, client.Add, client.Refund}, e.Purpose) {
 		name += strings.TrimRight(": "+purpose+" "+url.PathEscape(e.Key)+" "+e.Of, " ")
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"intentledger/client"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/tools/jsondoc"
 	"intentledger/internal/tools/rules"
 )
@@ -105,7 +105,7 @@ func isNeeded(intent *client.Intent, needs []*client.Need) bool {
 // sameTopic reports whether two intents may be of one kind and subject. It only decides whether the model
 // is asked to confirm a call. Which slots overlap is for the ledger to say.
 func sameTopic(a, b *client.Intent) bool {
-	anySubject := ledger.Normalize(a.Subject) == "" || ledger.Normalize(b.Subject) == ""
+	anySubject := naming.Normalize(a.Subject) == "" || naming.Normalize(b.Subject) == ""
 	return rules.SameName(a.Kind, b.Kind) && (anySubject || rules.SameName(a.Subject, b.Subject))
 }
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/tools/backup"
 )
 
@@ -97,13 +97,13 @@ func (x fixer) sortFixes(fixes []*Finding) {
 func (x fixer) lateSales(fixes []*Finding, moved map[saleName]bool) map[saleName]bool {
 	late, undoneKinds, needyKinds := map[saleName]bool{}, map[string]bool{}, map[string]bool{}
 	for _, f := range where(fixes, func(f *Finding) bool { return f.Fix == Import && x.fateOf(f.Line) != stands }) {
-		kind := ledger.Normalize(x.statement.cell(f.Line, "kind"))
+		kind := naming.Normalize(x.statement.cell(f.Line, "kind"))
 		undoneKinds[kind], needyKinds[kind] = true, needyKinds[kind] || x.statement.cell(f.Line, "needs") != ""
 	}
 	for _, f := range fixes {
 		switch sale := x.saleNameOf(f); {
 		case f.Fix == Import:
-			late[sale] = needyKinds[ledger.Normalize(x.statement.cell(f.Line, "kind"))] && x.fateOf(f.Line) == stands
+			late[sale] = needyKinds[naming.Normalize(x.statement.cell(f.Line, "kind"))] && x.fateOf(f.Line) == stands
 		case f.Fix == Record && f.Call != nil && x.givesSpan(f.Line):
 			late[sale] = undoneKinds[f.Call.Intent.GetKind()] && !moved[sale]
 		}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/tools/backup"
 )
 
@@ -13,7 +13,7 @@ import (
 func (c *Comparison) otherTerm(l *Line, one *call) string {
 	cell := func(field string) string { return c.statement.cell(l, field) }
 	differ := func(a, b string) bool { return a != "" && b != "" && a != b }
-	if key := backup.ParseKey(cell("key"), one.Purpose); key != nil && one.Key != one.Id && differ(ledger.Normalize(*key), ledger.Normalize(one.Key)) {
+	if key := backup.ParseKey(cell("key"), one.Purpose); key != nil && one.Key != one.Id && differ(naming.Normalize(*key), naming.Normalize(one.Key)) {
 		return "key"
 	}
 	if cell("task") == "" {
@@ -25,9 +25,9 @@ func (c *Comparison) otherTerm(l *Line, one *call) string {
 		return "task"
 	case differ(cell("step"), one.Step):
 		return "step"
-	case differ(ledger.Normalize(cell("kind")), one.Intent.GetKind()):
+	case differ(naming.Normalize(cell("kind")), one.Intent.GetKind()):
 		return "kind"
-	case differ(ledger.Normalize(cell("subject")), one.Intent.GetSubject()):
+	case differ(naming.Normalize(cell("subject")), one.Intent.GetSubject()):
 		return "subject"
 	case err == nil && span != nil && one.Sale == "" && one.Intent.GetSpan() != nil && (span.From != one.Intent.Span.From || span.To != one.Intent.Span.To):
 		return "span"
@@ -43,7 +43,7 @@ func (c *Comparison) comesAfter(l *Line, one *call) bool {
 		return l.purpose != purposeCancel && sale != nil && (sale.sale() == one.Sale || sale.wasMade() && one.opensSlotOf(sale.Task, sale.Intent))
 	}
 	span, err := backup.ParseSpan(cell("from"), cell("to"))
-	return err == nil && one.opensSlotOf(cell("task"), &v1.Intent{Kind: ledger.Normalize(cell("kind")), Subject: ledger.Normalize(cell("subject")), Span: span})
+	return err == nil && one.opensSlotOf(cell("task"), &v1.Intent{Kind: naming.Normalize(cell("kind")), Subject: naming.Normalize(cell("subject")), Span: span})
 }
 
 // opensSlotOf reports whether a call is a sale's first, and its slot overlaps an intent's.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"intentledger/client"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/naming"
 )
 
 // Rule maps the calls of one tool or route to effects, and says what their answers mean.
@@ -83,7 +83,7 @@ var purposes = map[string]client.Purpose{
 }
 
 // SameName compares kinds or subjects as the ledger does.
-func SameName(a, b string) bool { return ledger.Normalize(a) == ledger.Normalize(b) }
+func SameName(a, b string) bool { return naming.Normalize(a) == naming.Normalize(b) }
 
 // IsFollowUp reports whether a call acts on an earlier sale.
 func (r *Rule) IsFollowUp() bool {
@@ -213,7 +213,7 @@ func ValidateUnits(m *Mistakes, all map[string]*Rule) {
 		slots := all[key].slots()
 		for _, prefix := range Sorted(slots) {
 			s, place := slots[prefix], key+"."+prefix+"time_of_day"
-			kind := ledger.Normalize(s.Kind)
+			kind := naming.Normalize(s.Kind)
 			if first, seen := firstOfKind[kind]; s.From != nil && !seen {
 				firstOfKind[kind] = use{place, s.TimeOfDay}
 			} else if s.From != nil {

@@ -1,4 +1,4 @@
-package ledger
+package naming
 
 import (
 	"math/rand/v2"

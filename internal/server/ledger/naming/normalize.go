@@ -1,4 +1,5 @@
-package ledger
+// Package naming says when two kinds, subjects or keys are one name. Its results are stored, so none may ever change.
+package naming
 
 import (
 	"regexp"

@@ -1,4 +1,4 @@
-package ledger
+package naming
 
 import (
 	"crypto/sha256"
