@@ -19,16 +19,16 @@ func (t rulebook) hashInput(input []byte) []byte {
 	if len(input) == 0 {
 		return nil
 	}
-	if value := t.env.requests.of(input, nil); value.ok {
-		return value.digest[:inputHashBytes]
+	if value := t.env.requests.Of(input, nil); value.Ok {
+		return value.Digest[:inputHashBytes]
 	}
 	return hashBytes(input)
 }
 
 // hashRequest is stored too. It is equal for two requests that samePayload takes for one.
 func (t rulebook) hashRequest(r *v1.ClaimRequest) []byte {
-	if value := t.env.requests.of(r.Request, r.Decimals); value.ok {
-		return value.digest[:inputHashBytes]
+	if value := t.env.requests.Of(r.Request, r.Decimals); value.Ok {
+		return value.Digest[:inputHashBytes]
 	}
 	return hashBytes(r.Request)
 }

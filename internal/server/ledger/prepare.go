@@ -10,6 +10,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/naming"
+	"intentledger/internal/server/ledger/samejson"
 )
 
 // Prepare validates an operation, fills in its defaults and normalizes it in place, before
@@ -139,8 +140,8 @@ func (c *checker) claim(r *v1.ClaimRequest) {
 func (c *checker) comparedBy(tool string, otherVariants []uint32, decimals []byte) {
 	c.text("tool", tool, MaxNameBytes)
 	c.count("other_variants", len(otherVariants), MaxOtherVariants)
-	if len(decimals) > maxDecimalsBytes || len(decimals) > 0 && !json.Valid(decimals) {
-		c.fail("decimals", "must be JSON of at most %d bytes", maxDecimalsBytes)
+	if len(decimals) > samejson.MaxDecimalsBytes || len(decimals) > 0 && !json.Valid(decimals) {
+		c.fail("decimals", "must be JSON of at most %d bytes", samejson.MaxDecimalsBytes)
 	}
 }
 

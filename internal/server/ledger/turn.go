@@ -312,7 +312,7 @@ func (u *turn) alters(base *claim) bool {
 
 func (u *turn) sameClaim(a, b *v1.ClaimRequest) bool {
 	sameMaker := a.Provider == b.Provider && toolID{hashTool(a.Tool), a.ToolVariant}.sameTool(b)
-	return a.Intent.EqualVT(b.Intent) && a.Spelling == b.Spelling && sameMaker && a.Amount == b.Amount && u.env.requests.samePayload(a.Request, b.Request, b.Decimals) && !amends(b) && a.Terms.EqualVT(b.Terms)
+	return a.Intent.EqualVT(b.Intent) && a.Spelling == b.Spelling && sameMaker && a.Amount == b.Amount && u.env.requests.Same(a.Request, b.Request, b.Decimals) && !amends(b) && a.Terms.EqualVT(b.Terms)
 }
 
 // changes reports whether the calls so far would book or cancel something that a need names.

@@ -1,4 +1,4 @@
-package ledger
+package samejson
 
 import (
 	"encoding/json"
@@ -8,13 +8,13 @@ import (
 	"testing"
 )
 
-var knownValues jsonValues
+var knownValues Comparer
 
-func samePayload(a, b []byte) bool { return knownValues.samePayload(a, b, nil) }
+func samePayload(a, b []byte) bool { return knownValues.Same(a, b, nil) }
 
 func TestOnlyTheStringsThatAreSaidToBeDecimalsAreComparedByValue(t *testing.T) {
 	const request, decimals = `{"code":"7","rows":["7",{"price":"300"}]}`, `{"rows":[null,{"price":true}]}`
-	var known jsonValues
+	var known Comparer
 	for _, c := range []struct {
 		from, to, decimals string
 		same               bool
@@ -31,11 +31,11 @@ func TestOnlyTheStringsThatAreSaidToBeDecimalsAreComparedByValue(t *testing.T) {
 		{`["7"`, `["7.0"`, decimals, false},
 	} {
 		stored := strings.Replace(request, c.from, c.to, 1)
-		if got := known.samePayload([]byte(stored), []byte(request), []byte(c.decimals)); got != c.same {
+		if got := known.Same([]byte(stored), []byte(request), []byte(c.decimals)); got != c.same {
 			t.Errorf("%s with the decimals %q: same is %v", stored, c.decimals, got)
 		}
 	}
-	if !known.samePayload([]byte(`"0.50"`), []byte(`"0.5"`), []byte("true")) {
+	if !known.Same([]byte(`"0.50"`), []byte(`"0.5"`), []byte("true")) {
 		t.Error("a request that is one decimal differs from itself")
 	}
 }

@@ -1,4 +1,5 @@
-package ledger
+// Package samejson says whether two requests spell the same JSON.
+package samejson
 
 import (
 	"bytes"
@@ -14,37 +15,37 @@ import (
 // maxComparedBytes bounds the requests that are parsed to be compared.
 const maxComparedBytes = 64 << 10
 
-// maxDecimalsBytes allows for a request whose every value is shorter than the null or true that stands for it.
-const maxDecimalsBytes = 3 * maxComparedBytes
+// MaxDecimalsBytes allows for a request whose every value is shorter than the null or true that stands for it.
+const MaxDecimalsBytes = 3 * maxComparedBytes
 
 var decimalNumber = regexp.MustCompile(`^-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?$`)
 
-// samePayload reports whether two requests are the same bytes, or spell the same JSON object or array. Languages
+// Same reports whether two requests are the same bytes, or spell the same JSON object or array. Languages
 // differ in the order of keys, in what they escape and in how they write a number, and a model may write 300 or 300.0.
 // decimals is as in a ClaimRequest.
-func (known *jsonValues) samePayload(a, b, decimals []byte) bool {
+func (known *Comparer) Same(a, b, decimals []byte) bool {
 	if bytes.Equal(a, b) {
 		return true
 	}
-	first := known.of(a, decimals)
-	return first.ok && first == known.of(b, decimals)
+	first := known.Of(a, decimals)
+	return first.Ok && first == known.Of(b, decimals)
 }
 
 // A jsonValue is not ok for a text whose reading would lose something. A bare number may be a code, such as 12E45.
 type jsonValue struct {
-	digest [sha256.Size]byte
-	ok     bool
+	Digest [sha256.Size]byte
+	Ok     bool
 }
 
-// jsonValues keeps the latest values by their texts' hashes, since one command may compare a request hundreds of times.
-type jsonValues map[[3]uint64]jsonValue
+// Comparer keeps the latest values by their texts' hashes, since one command may compare a request hundreds of times.
+type Comparer map[[3]uint64]jsonValue
 
 const valuesKept = 512
 
 // The seeds change no answer. Nobody knows them, so nobody can choose two texts with one key.
 var valuesSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-func (known *jsonValues) of(text, decimals []byte) jsonValue {
+func (known *Comparer) Of(text, decimals []byte) jsonValue {
 	text = bytes.TrimLeft(text, " \t\r\n")
 	if len(text) == 0 || len(text) > maxComparedBytes || text[0] != '{' && text[0] != '[' && (text[0] != '"' || len(decimals) == 0) {
 		return jsonValue{}
@@ -64,7 +65,7 @@ func (known *jsonValues) of(text, decimals []byte) jsonValue {
 		value = jsonValue{sha256.Sum256(p.out), !p.lossy}
 	}
 	if *known == nil || len(*known) >= valuesKept {
-		*known = jsonValues{}
+		*known = Comparer{}
 	}
 	(*known)[key] = value
 	return value
