@@ -8,12 +8,16 @@ import (
 	"slices"
 
 	"github.com/tidwall/btree"
+
+	"intentledger/internal/server/ledger/compact"
 )
+
+const oldestFirst, newestFirst = compact.OldestFirst, compact.NewestFirst
 
 // activeClaims are those of a task that may have work ahead of them. A lost rack can leave one task
 // with 100,000, so a rule asks for the few that it needs, and never walks them all.
 type activeClaims struct {
-	few   ordered[claim] // All of them, while there is no index.
+	few   compact.Ordered[claim] // All of them, while there is no index.
 	index *activeIndex
 	loose *looseIndex      // Nil for most tasks.
 	money uncommittedMoney // Likewise.
@@ -25,7 +29,7 @@ type activeClaims struct {
 }
 
 type activeIndex struct {
-	byCategory [blamedCategory]ordered[claim]
+	byCategory [blamedCategory]compact.Ordered[claim]
 	byStep     *btree.BTreeG[stepEntry]
 }
 
@@ -112,7 +116,7 @@ func (t folder) track(c *claim, sign int) {
 	}
 	switch {
 	case a.index == nil:
-		a.few.track(c.at, c, sign)
+		a.few.Track(c.at, c, sign)
 	case a.count == 0:
 		a.index = nil
 	default:
@@ -123,10 +127,10 @@ func (t folder) track(c *claim, sign int) {
 func (t folder) buildActiveIndex() {
 	a := &t.active
 	a.index = &activeIndex{byStep: btree.NewBTreeGOptions(byStepAndAge, btree.Options{NoLocks: true})}
-	for c := range a.few.values() {
+	for c := range a.few.Values() {
 		t.indexActive(c, +1)
 	}
-	a.few.clear()
+	a.few.Clear()
 }
 
 // earlyClaims of a step are found in its own list while they are CLAIMED. That spares the usual
@@ -135,7 +139,7 @@ const earlyClaims = 32
 
 func (t folder) indexActive(c *claim, sign int) {
 	index := t.active.index
-	index.byCategory[c.category()].track(c.at, c, sign)
+	index.byCategory[c.category()].Track(c.at, c, sign)
 	underStep := func(name string, category category) {
 		entry := stepEntry{name, category, c.at, c}
 		if sign > 0 {
@@ -160,13 +164,13 @@ func (t folder) indexActive(c *claim, sign int) {
 // countActive counts the claims in some categories.
 func (t *taskState) countActive(set categories) (n int) {
 	if t.active.index == nil {
-		for c := range t.active.few.values() {
+		for c := range t.active.few.Values() {
 			n += count(set.has(c))
 		}
 		return n
 	}
 	for category := range set.all() {
-		n += t.active.index.byCategory[category].len()
+		n += t.active.index.byCategory[category].Len()
 	}
 	return n
 }
@@ -174,10 +178,10 @@ func (t *taskState) countActive(set categories) (n int) {
 // activeAt returns nil unless the claim that was granted at an offset is active. It reads no store.
 func (t *taskState) activeAt(at offset) *claim {
 	if t.active.index == nil {
-		return t.active.few.get(at)
+		return t.active.few.Get(at)
 	}
 	for i := range t.active.index.byCategory {
-		if c := t.active.index.byCategory[i].get(at); c != nil {
+		if c := t.active.index.byCategory[i].Get(at); c != nil {
 			return c
 		}
 	}
@@ -186,18 +190,18 @@ func (t *taskState) activeAt(at offset) *claim {
 
 // nextActive returns the claim of some categories whose grant is the first from an offset on, in a
 // direction, or nil.
-func (t *taskState) nextActive(set categories, from offset, way direction) (next *claim) {
+func (t *taskState) nextActive(set categories, from offset, way compact.Direction) (next *claim) {
 	t.env.visits++
 	if t.active.index == nil {
-		next = t.active.few.next(from, way)
+		next = t.active.few.Next(from, way)
 		for next != nil && !set.has(next) {
-			next = t.active.few.next(way.beyond(next.at), way)
+			next = t.active.few.Next(way.Beyond(next.at), way)
 		}
 		return next
 	}
 	for category := range set.all() {
-		c := t.active.index.byCategory[category].next(from, way)
-		if c != nil && (next == nil || way.precedes(c.at, next.at)) {
+		c := t.active.index.byCategory[category].Next(from, way)
+		if c != nil && (next == nil || way.Precedes(c.at, next.at)) {
 			next = c
 		}
 	}
@@ -205,11 +209,11 @@ func (t *taskState) nextActive(set categories, from offset, way direction) (next
 }
 
 // activeClaims yields those of some categories, starting with the oldest or the newest.
-func (t *taskState) activeClaims(set categories, way direction) iter.Seq[*claim] {
+func (t *taskState) activeClaims(set categories, way compact.Direction) iter.Seq[*claim] {
 	return func(yield func(*claim) bool) {
-		c := t.nextActive(set, way.start(), way)
+		c := t.nextActive(set, way.Start(), way)
 		for c != nil && yield(c) {
-			c = t.nextActive(set, way.beyond(c.at), way)
+			c = t.nextActive(set, way.Beyond(c.at), way)
 		}
 	}
 }
@@ -221,7 +225,7 @@ const noLimit = math.MaxInt
 // CLAIMED or unresolved can be asked for.
 func (t *taskState) concerning(s *step, set categories, limit int) (claims []*claim) {
 	if t.active.index == nil {
-		for c := range t.active.few.values() {
+		for c := range t.active.few.Values() {
 			if len(claims) < limit && set.has(c) && c.concerns(s) {
 				claims = append(claims, c)
 			}
@@ -244,7 +248,7 @@ func (t *taskState) blamedOn(s *step, limit int) (claims []*claim) {
 	if t.active.index != nil {
 		return t.underStep(s, blamedCategory, limit)
 	}
-	for c := range t.active.few.values() {
+	for c := range t.active.few.Values() {
 		if len(claims) < limit && c.blamed != 0 && t.stepNameOf(c.blamed) == s.name {
 			claims = append(claims, c)
 		}

@@ -38,7 +38,7 @@ func newArchive() *archive {
 
 // findStep returns nil if the step has never begun.
 func (t *taskState) findStep(name string) *step {
-	if s := t.steps.get(name); s != nil {
+	if s := t.steps.Get(name); s != nil {
 		return s
 	}
 	if t.archive == nil || !t.mayHave(stepMark(name)) {
@@ -72,7 +72,7 @@ func (t *taskState) mustFindStep(name string) *step {
 
 // stepOf returns the step of an attempt.
 func (t *taskState) stepOf(attempt offset) *step {
-	if s := t.live.get(attempt); s != nil {
+	if s := t.live.Get(attempt); s != nil {
 		return s
 	}
 	var began fact
@@ -82,7 +82,7 @@ func (t *taskState) stepOf(attempt offset) *step {
 
 // findClaim returns nil if the token is unknown.
 func (t *taskState) findClaim(k token) *claim {
-	if c := t.claims.get(k); c != nil {
+	if c := t.claims.Get(k); c != nil {
 		return c
 	}
 	if t.history.Whole() && t.archive == nil {
@@ -115,7 +115,7 @@ func (t *taskState) findClaimByText(text string) *claim {
 
 // findRepeat is findClaim for a token of the step's live attempt, which is nearly always new.
 func (t *taskState) findRepeat(s *step, k token) *claim {
-	if len(s.claims) == 0 || t.claims.get(k) == nil && !t.mayHave(tokenMark(k)) {
+	if len(s.claims) == 0 || t.claims.Get(k) == nil && !t.mayHave(tokenMark(k)) {
 		return nil
 	}
 	return t.findClaim(k)
@@ -123,9 +123,9 @@ func (t *taskState) findRepeat(s *step, k token) *claim {
 
 // claimAt returns the claim that was granted at an offset, as it is now.
 func (t *taskState) claimAt(at offset) *claim {
-	for _, resident := range t.claims.flat {
-		if resident.value.at == at {
-			return resident.value
+	for _, resident := range t.claims.Few() {
+		if resident.Value.at == at {
+			return resident.Value
 		}
 	}
 	t.env.visits++

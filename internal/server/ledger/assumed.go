@@ -57,7 +57,7 @@ func (x *call) assumeIfOrdered(c *claim, caller *step) {
 
 // assumeOldDoubts is for an attempt that is about to begin. They are from a restore, or from before the order.
 func (x *call) assumeOldDoubts() {
-	if x.nextActive(anyInDoubt, oldestFirst.start(), oldestFirst) == nil {
+	if x.nextActive(anyInDoubt, oldestFirst.Start(), oldestFirst) == nil {
 		return
 	}
 	for _, c := range take(x.activeClaims(anyInDoubt, oldestFirst), MaxRefusalClaims) {

@@ -43,7 +43,7 @@ func (x *call) authorOf(f *fact) author {
 		return author{}
 	}
 	if f.storesAttempt() {
-		if s := x.live.get(f.attempt); s != nil && s.signed.keyID == x.keyID {
+		if s := x.live.Get(f.attempt); s != nil && s.signed.keyID == x.keyID {
 			return author{asAttempt: true}
 		}
 	}
@@ -93,7 +93,7 @@ func signedAttemptOf(began *fact) signedAttempt {
 func (t *Task) BegunBy(step string) uint32 {
 	t.enter()
 	defer t.leave()
-	if s := t.steps.get(step); s != nil {
+	if s := t.steps.Get(step); s != nil {
 		return s.signed.keyID
 	}
 	return 0

@@ -282,7 +282,7 @@ func (t *taskState) nextUntold() *claim {
 	if t.active.loose == nil {
 		return nil
 	}
-	return t.active.loose.untold.next(0, oldestFirst)
+	return t.active.loose.untold.Next(0, oldestFirst)
 }
 
 // tellOfChange lists one claim that an added effect leaves unfounded, or some whose fit a correction has changed. Or else

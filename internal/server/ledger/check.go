@@ -80,7 +80,7 @@ func (x *call) moverOf(f *fact, c *claim) (by core.Mover, live bool) {
 	case f.cause == causeCommit || f.cause == causeFail:
 		return core.Caller, c.step != nil && c.step.runs(c.epoch) && c.step.began == f.attempt
 	case f.cause == causeAdopt || f.cause == causeCancel && !c.goesWithItsNeeds():
-		return core.Attempt, x.live.get(f.attempt) != nil
+		return core.Attempt, x.live.Get(f.attempt) != nil
 	case f.cause >= causeFinding && f.manual:
 		return core.Person, false
 	case f.cause >= causeFinding || f.cause == causeReport || f.cause == causeRefusedCommit,

@@ -144,11 +144,11 @@ const (
 )
 
 // fencing reports that the task is closed, and some of its attempts have yet to be ended.
-func (t *taskState) fencing() bool { return t.closure != nil && t.live.len() > 0 }
+func (t *taskState) fencing() bool { return t.closure != nil && t.live.Len() > 0 }
 
 func (x *call) fenceSome() {
 	for work := 0; work < fencedPerCommand && x.fencing(); {
-		s := x.live.next(0, oldestFirst)
+		s := x.live.Next(0, oldestFirst)
 		work += 1 + s.pending
 		x.end(s, causeClosed, nil)
 	}
@@ -165,7 +165,7 @@ func (x *call) fenceAhead(cmd *wire.Command) {
 	if c := x.findClaimByText(token); c != nil && c.state == claimed {
 		x.end(c.step, causeClosed, nil)
 	}
-	if s := x.steps.get(cmd.GetOp().Attempt().GetStep()); s != nil && s.live() {
+	if s := x.steps.Get(cmd.GetOp().Attempt().GetStep()); s != nil && s.live() {
 		x.end(s, causeClosed, nil)
 	}
 }

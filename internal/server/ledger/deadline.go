@@ -143,7 +143,7 @@ func (t *taskState) overdueClaims() int {
 	if t.active.loose == nil {
 		return 0
 	}
-	return t.active.loose.overdue.len()
+	return t.active.loose.overdue.Len()
 }
 
 // missDeadline lists the newest effects that are left to list, and then closes the task if that is due.

@@ -22,10 +22,10 @@ const maxFinished = 64
 
 // packFinished puts away the steps that are done and their settled claims. No call may be under way.
 func (t folder) packFinished() {
-	if t.archive != nil || t.steps.big != nil || t.claims.big != nil || len(t.finished) >= maxFinished || t.history.End() > math.MaxUint32 {
+	if t.archive != nil || !t.steps.IsFlat() || !t.claims.IsFlat() || len(t.finished) >= maxFinished || t.history.End() > math.MaxUint32 {
 		return
 	}
-	t.claims.drop(func(c *claim) bool {
+	t.claims.Drop(func(c *claim) bool {
 		if c.staysInMemory() || !c.step.done() {
 			return false
 		}
@@ -34,7 +34,7 @@ func (t folder) packFinished() {
 		*c = claim{} // It may be the room's.
 		return true
 	})
-	t.steps.drop(func(s *step) bool {
+	t.steps.Drop(func(s *step) bool {
 		if !s.done() || s.links != nil || s.referrers > 0 {
 			return false
 		}
@@ -90,7 +90,7 @@ func (t archivist) restoreFinished() {
 	for _, r := range slices.Backward(t.finished) {
 		if s, c := t.unpack(r); s != nil {
 			t.keepStep(s)
-		} else if t.claims.get(c.token) == nil {
+		} else if t.claims.Get(c.token) == nil {
 			t.keepClaim(c)
 		}
 	}

@@ -180,7 +180,7 @@ func (t folder) foldBegan(f *fact, s *step, o Observer) {
 	s.began, s.epoch, s.leaseMs, s.rank = f.at, f.epoch, f.leaseMs, max(s.rank, f.number)
 	s.requiresNothing = len(f.payload) == 0
 	s.attemptIDs, s.signed = append(s.attemptIDs, f.attemptID), signedAttemptOf(f)
-	t.live.add(s.began, s)
+	t.live.Add(s.began, s)
 	s.oweAll()
 	if o != nil {
 		o.AttemptBegan(t.Task, s.name, s.epoch, s.leaseMs)
@@ -189,7 +189,7 @@ func (t folder) foldBegan(f *fact, s *step, o Observer) {
 
 func (t folder) foldEnded(f *fact, s *step, o Observer) {
 	t.recoverOrder(s)
-	t.live.remove(s.began)
+	t.live.Remove(s.began)
 	s.began, s.seqs, s.repeats, s.turns = 0, nil, nil, s.turns.afterAttempt()
 	s.book = s.book.afterAttempt()
 	if f.cause == causeFinished {
@@ -279,7 +279,7 @@ func (t folder) foldMoved(f *fact, c *claim, o Observer) {
 
 // keepStep makes a step resident, if it is not. No other copy of it may be.
 func (t *taskState) keepStep(s *step) *step {
-	if t.steps.add(s.name, s) {
+	if t.steps.Add(s.name, s) {
 		t.weight += s.weight()
 		t.queueStep(s)
 	}
@@ -288,7 +288,7 @@ func (t *taskState) keepStep(s *step) *step {
 
 // keepClaim makes a claim resident, and with it the steps that it concerns.
 func (t folder) keepClaim(c *claim) {
-	t.claims.add(c.token, c)
+	t.claims.Add(c.token, c)
 	t.forgetClaim(c.token)
 	t.weight += claimWeight
 	if c.step == nil {

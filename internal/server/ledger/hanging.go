@@ -16,7 +16,7 @@ func (t *Task) CallsGrantedBy(step string, unixMs int64) (calls []ClaimView) {
 	}
 	t.enter()
 	defer t.leave()
-	s := t.steps.get(step)
+	s := t.steps.Get(step)
 	if s == nil {
 		return nil
 	}
@@ -32,7 +32,7 @@ func (t *Task) CallsGrantedBy(step string, unixMs int64) (calls []ClaimView) {
 func (t *Task) QuietSince(step string) (unixMs int64, quiet bool) {
 	t.enter()
 	defer t.leave()
-	s := t.steps.get(step)
+	s := t.steps.Get(step)
 	if s == nil || !s.live() || s.callsUnderWay() > 0 {
 		return 0, false
 	}

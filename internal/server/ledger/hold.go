@@ -23,15 +23,15 @@ func (t *Task) FenceSome(unixMs int64, limit int) int {
 }
 
 func (x *call) fenceHeld(limit int) (ended int) {
-	for ; ended < limit && x.live.len() > 0; ended++ {
-		x.end(x.live.next(0, oldestFirst), causeHeld, nil)
+	for ; ended < limit && x.live.Len() > 0; ended++ {
+		x.end(x.live.Next(0, oldestFirst), causeHeld, nil)
 	}
 	return ended
 }
 
 // awaitsFencing reports that the partition is held, and has yet to come to the task's attempts.
 func (t rulebook) awaitsFencing() bool {
-	return t.env.Held && t.live.len() > 0 && t.live.next(0, oldestFirst).epoch <= t.floor()
+	return t.env.Held && t.live.Len() > 0 && t.live.Next(0, oldestFirst).epoch <= t.floor()
 }
 
 // LastFence is that of the task's latest claim.

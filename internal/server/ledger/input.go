@@ -19,16 +19,16 @@ func (t rulebook) hashInput(input []byte) []byte {
 	if len(input) == 0 {
 		return nil
 	}
-	if value := t.env.requests.Of(input, nil); value.Ok {
-		return value.Digest[:inputHashBytes]
+	if digest, ok := t.env.requests.Digest(input, nil); ok {
+		return digest[:inputHashBytes]
 	}
 	return hashBytes(input)
 }
 
 // hashRequest is stored too. It is equal for two requests that samePayload takes for one.
 func (t rulebook) hashRequest(r *v1.ClaimRequest) []byte {
-	if value := t.env.requests.Of(r.Request, r.Decimals); value.Ok {
-		return value.Digest[:inputHashBytes]
+	if digest, ok := t.env.requests.Digest(r.Request, r.Decimals); ok {
+		return digest[:inputHashBytes]
 	}
 	return hashBytes(r.Request)
 }

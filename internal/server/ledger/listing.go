@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"intentledger/internal/server/ledger/compact"
+)
 
 // These loose ends follow from what stands and what is wanted: lossOf and misfitOf work them out. A claim's status
 // keeps the result, so that followers and lists need no rules. After each move, followMoves works them out again
@@ -211,8 +215,8 @@ func (x *call) listUnpaid(effect *claim) bool {
 // other indexes of active claims it follows from their statuses, and is not stored.
 type looseIndex struct {
 	lostSlots                      slotIndex
-	lost, stopped, overdue, untold ordered[claim]
-	overtaken                      ordered[claim] // Those that no longer hold their slots.
+	lost, stopped, overdue, untold compact.Ordered[claim]
+	overtaken                      compact.Ordered[claim] // Those that no longer hold their slots.
 }
 
 // trackLooseEnds is part of track.
@@ -227,20 +231,20 @@ func (t folder) trackLooseEnds(c *claim, sign int) {
 	}
 	index := t.active.loose
 	if listed.has(endLost | endUnpaid) {
-		index.lost.track(c.at, c, sign)
+		index.lost.Track(c.at, c, sign)
 		index.lostSlots.track(c, sign)
 	}
 	if listed.has(endStopped) {
-		index.stopped.track(c.at, c, sign)
+		index.stopped.Track(c.at, c, sign)
 	}
 	if listed.has(endOverdue) {
-		index.overdue.track(c.at, c, sign)
+		index.overdue.Track(c.at, c, sign)
 	}
 	if overtaken {
-		index.overtaken.track(c.at, c, sign)
+		index.overtaken.Track(c.at, c, sign)
 	}
 	if untold {
-		index.untold.track(c.at, c, sign)
+		index.untold.Track(c.at, c, sign)
 	}
 }
 
@@ -249,13 +253,13 @@ func (t folder) trackLooseEnds(c *claim, sign int) {
 func (t *taskState) nextMootEnd() (*claim, ends) {
 	switch index := t.active.loose; {
 	case index == nil:
-	case index.overdue.len() > 0 && !t.missesDeadline():
-		return index.overdue.next(0, oldestFirst), endOverdue
+	case index.overdue.Len() > 0 && !t.missesDeadline():
+		return index.overdue.Next(0, oldestFirst), endOverdue
 	case t.closure == nil:
-	case index.stopped.len() > 0:
-		return index.stopped.next(0, oldestFirst), endStopped
-	case index.lost.len() > 0 && t.closure.cancel:
-		return index.lost.next(0, oldestFirst), endLost
+	case index.stopped.Len() > 0:
+		return index.stopped.Next(0, oldestFirst), endStopped
+	case index.lost.Len() > 0 && t.closure.cancel:
+		return index.lost.Next(0, oldestFirst), endLost
 	}
 	return nil, 0
 }

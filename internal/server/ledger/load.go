@@ -40,7 +40,7 @@ func (t archivist) buildWhatIsNotStored() {
 	t.recoverWrittenOff()
 	t.lastOvertaker()
 	if t.changeLog != nil {
-		for s := range t.live.values() {
+		for s := range t.live.Values() {
 			t.notice(s)
 		}
 	}
@@ -121,7 +121,7 @@ func (t archivist) restore(record, firstChunk []byte) {
 func (t archivist) restoreStep(s *step) {
 	t.keepStep(s)
 	if s.live() {
-		t.live.add(s.began, s)
+		t.live.Add(s.began, s)
 	}
 }
 

@@ -1,6 +1,10 @@
 package ledger
 
-import "strings"
+import (
+	"strings"
+
+	"intentledger/internal/server/ledger/compact"
+)
 
 // keepText makes a name from the history fit to keep. While a task is small and has all its history,
 // its names need no memory of their own.
@@ -25,17 +29,17 @@ func (t archivist) copyNames() {
 	for i := range t.budgets {
 		t.budgets[i].Name = strings.Clone(t.budgets[i].Name)
 	}
-	var steps table[string, step]
-	for s := range t.steps.values() {
+	var steps compact.Table[string, step]
+	for s := range t.steps.Values() {
 		s.name = strings.Clone(s.name)
-		steps.add(s.name, s)
+		steps.Add(s.name, s)
 		s.firstDecision[0].key = strings.Clone(s.firstDecision[0].key) // It stays there when the list moves out.
 		for i := range s.decisions {
 			s.decisions[i].key = strings.Clone(s.decisions[i].key)
 		}
 	}
-	t.steps, t.room.steps = steps, [1]cell[string, step]{}
-	for c := range t.claims.values() {
+	t.steps, t.room.steps = steps, [1]compact.Cell[string, step]{}
+	for c := range t.claims.Values() {
 		c.stepName = c.step.name
 		t.keepNames(c)
 	}

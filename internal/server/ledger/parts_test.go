@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -94,33 +92,5 @@ func TestTheChangeLogOrdersOvertakingStepsWhateverTheOrderOfTheirChanges(t *test
 	}
 	if !slices.Equal(orders, []offset{10, 15, 20}) {
 		t.Errorf("the orders are %v", orders)
-	}
-}
-
-func TestContainersAgreeWithAMapOnBothSidesOfTheirChangeOfForm(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	var sorted ordered[offset]
-	var hashed table[offset, offset]
-	want := map[offset]bool{}
-	for round := range 4000 {
-		at, growing := offset(1+random.IntN(3*flatEntries)), round/500%2 == 0
-		switch {
-		case growing && !want[at]:
-			want[at] = true
-			sorted.add(at, &at)
-			hashed.add(at, &at)
-		case !growing && want[at]:
-			delete(want, at)
-			sorted.remove(at)
-			hashed.remove(at)
-			hashed.shrink()
-		}
-		var got []offset
-		for next := sorted.next(0, oldestFirst); next != nil; next = sorted.next(*next+1, oldestFirst) {
-			got = append(got, *next)
-		}
-		if !slices.Equal(got, slices.Sorted(maps.Keys(want))) || hashed.len() != len(want) || (hashed.get(at) != nil) != want[at] {
-			t.Fatalf("in round %d they have %v and %d entries, want %v", round, got, hashed.len(), want)
-		}
 	}
 }

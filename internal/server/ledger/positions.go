@@ -6,6 +6,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
+	"intentledger/internal/server/ledger/compact"
 	"intentledger/internal/server/ledger/history"
 	"intentledger/internal/server/wire"
 )
@@ -25,7 +26,7 @@ type AccountListener interface {
 
 // positions are what a task holds at accounts: its claims' counts, their fees, and its reserves. A tombstone keeps them.
 type positions struct {
-	at       table[Place, position]
+	at       compact.Table[Place, position]
 	reserves []*wire.Reserve // See reserves.go.
 	released bool
 	moved    []*position // By the last fact.
@@ -46,10 +47,10 @@ func (p *position) held() int64 {
 
 // edit returns a position that the present fact is about to change.
 func (ps *positions) edit(place Place) *position {
-	p := ps.at.get(place)
+	p := ps.at.Get(place)
 	if p == nil {
 		p = &position{Place: place}
-		ps.at.add(place, p)
+		ps.at.Add(place, p)
 	}
 	if !slices.Contains(ps.moved, p) {
 		p.before, ps.moved = p.held(), append(ps.moved, p)
@@ -89,7 +90,7 @@ func (ps *positions) beginFact() {
 	}
 	for _, p := range ps.moved {
 		if p.sum == (budgets.Sum{}) {
-			ps.at.remove(p.Place)
+			ps.at.Remove(p.Place)
 		}
 	}
 	ps.moved = ps.moved[:0]
@@ -158,7 +159,7 @@ func (ps *positions) inOrder() []*position {
 	if ps == nil {
 		return nil
 	}
-	list := slices.SortedFunc(ps.at.values(), func(a, b *position) int {
+	list := slices.SortedFunc(ps.at.Values(), func(a, b *position) int {
 		return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To))
 	})
 	return slices.DeleteFunc(list, func(p *position) bool { return p.sum == budgets.Sum{} })
@@ -169,7 +170,7 @@ func (ps *positions) weight() int {
 	if ps == nil {
 		return 0
 	}
-	return 100 + 150*(ps.at.len()+len(ps.reserves))
+	return 100 + 150*(ps.at.Len()+len(ps.reserves))
 }
 
 // positionsTag begins them in a summary or a tombstone.
@@ -195,10 +196,10 @@ func (t *totals) codePositions(c *codec) {
 		if p.sum.Code(c); !c.Reading {
 			continue
 		}
-		if ps.at.add(p.Place, p) {
+		if ps.at.Add(p.Place, p) {
 			ps.moved = append(ps.moved, p)
 		} else {
-			ps.at.get(p.Place).sum = p.sum
+			ps.at.Get(p.Place).sum = p.sum
 		}
 	}
 	ps.codeReserves(c)
@@ -208,10 +209,10 @@ func (t *totals) codePositions(c *codec) {
 func (t *Task) HeldAt(place Place) int64 {
 	t.enter()
 	defer t.leave()
-	if t.positions == nil || t.positions.at.get(place) == nil {
+	if t.positions == nil || t.positions.at.Get(place) == nil {
 		return 0
 	}
-	return t.positions.at.get(place).held()
+	return t.positions.at.Get(place).held()
 }
 
 // HolderOf returns the state of the claim by which the task holds an exclusive slot, or UNSPECIFIED if it does not
@@ -219,11 +220,11 @@ func (t *Task) HeldAt(place Place) int64 {
 func (t *Task) HolderOf(place Place) v1.ClaimState {
 	t.enter()
 	defer t.leave()
-	if t.positions == nil || t.positions.at.get(place) == nil {
+	if t.positions == nil || t.positions.at.Get(place) == nil {
 		return v1.ClaimState_CLAIM_STATE_UNSPECIFIED
 	}
 	// Settled claims may have left memory. They are what is left of the count.
-	left, unsettled := t.positions.at.get(place).sum.Shown(), state(0)
+	left, unsettled := t.positions.at.Get(place).sum.Shown(), state(0)
 	for _, r := range t.positions.reserves {
 		if placeOf(r) == place {
 			left, unsettled = left-r.Extra, claimed

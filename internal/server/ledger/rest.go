@@ -101,7 +101,7 @@ func (t *Task) Rest() {
 	for c := range t.activeClaims(anyClaimed, oldestFirst) {
 		t.resting.firstCallMs = min(t.resting.firstCallMs, t.bornMs+c.claimedMs)
 	}
-	for s := range t.steps.values() {
+	for s := range t.steps.Values() {
 		if s.live() {
 			t.resting.attemptID = markOf(s.attemptIDs[len(s.attemptIDs)-1])
 		}

@@ -45,7 +45,7 @@ func (t rulebook) stepEnteredBy(op *v1.Op) *step {
 	if begin := op.GetBegin(); begin != nil {
 		return t.findStep(begin.Step)
 	}
-	if s := t.steps.get(op.Attempt().GetStep()); s.runs(op.Attempt().GetEpoch()) {
+	if s := t.steps.Get(op.Attempt().GetStep()); s.runs(op.Attempt().GetEpoch()) {
 		return s
 	}
 	return nil

@@ -1,8 +1,6 @@
 package ledger
 
-import (
-	"intentledger/internal/server/ledger/history"
-)
+import "intentledger/internal/server/ledger/history"
 
 // A task that rests folds its history again at its next call. Most of that history is finished steps, which add up
 // to a few numbers. So a task that has rested encodes its state whenever all its steps have finished, and
@@ -10,7 +8,7 @@ import (
 
 // keepShortcut follows packFinished. end is the offset up to which the history has been folded.
 func (t *Task) keepShortcut(end offset) {
-	allPacked := t.steps.len() == 0 && t.claims.len() == 0 && t.slots.big == nil
+	allPacked := t.steps.Len() == 0 && t.claims.Len() == 0 && t.slots.big == nil
 	plain := t.graph == nil && t.changeLog == nil && t.closure == nil && t.due == nil && t.archive == nil
 	if t.resting.hasRested && allPacked && plain {
 		c := t.env.encoder()

@@ -119,10 +119,10 @@ func (t archivist) eraseArchive(w Writer) {
 func (t archivist) startArchive() {
 	t.restoreFinished()
 	t.archive = newArchive()
-	for _, s := range slices.SortedFunc(t.steps.values(), func(a, b *step) int { return cmp.Compare(a.name, b.name) }) {
+	for _, s := range slices.SortedFunc(t.steps.Values(), func(a, b *step) int { return cmp.Compare(a.name, b.name) }) {
 		t.queueStep(s)
 	}
-	for _, c := range slices.SortedFunc(t.claims.values(), byAge) {
+	for _, c := range slices.SortedFunc(t.claims.Values(), byAge) {
 		t.queueClaim(c)
 	}
 }
@@ -238,7 +238,7 @@ func (t archivist) evictSome(limit int) {
 	}
 	var evicted []*claim
 	for _, c := range cut(&a.written.claims, limit) {
-		if !c.staysInMemory() && !c.queued && t.claims.get(c.token) == c {
+		if !c.staysInMemory() && !c.queued && t.claims.Get(c.token) == c {
 			t.evictClaim(c)
 			evicted = append(evicted, c)
 		}
@@ -247,8 +247,8 @@ func (t archivist) evictSome(limit int) {
 	for _, s := range cut(&a.written.steps, limit) {
 		t.evictIfUnused(s)
 	}
-	t.steps.shrink()
-	t.claims.shrink()
+	t.steps.Shrink()
+	t.claims.Shrink()
 }
 
 // cut moves the first items of a list to a new one, so that the list does not keep them in memory.
@@ -261,7 +261,7 @@ func cut[T any](list *[]T, limit int) []T {
 }
 
 func (t archivist) evictClaim(c *claim) {
-	t.claims.remove(c.token)
+	t.claims.Remove(c.token)
 	if e := c.step.entry(c.at); e != nil {
 		e.resident = nil
 	}
@@ -276,9 +276,9 @@ func (t archivist) evictClaim(c *claim) {
 // is quicker to index the rest anew.
 func (t archivist) unindexSlots(evicted []*claim) {
 	claims, sign := slices.Values(evicted), -1
-	if t.claims.len() < len(evicted) {
+	if t.claims.Len() < len(evicted) {
 		t.slots = slotIndex{}
-		claims, sign = t.claims.values(), +1
+		claims, sign = t.claims.Values(), +1
 	}
 	for c := range claims {
 		if c.holdsSlot() {
@@ -299,8 +299,8 @@ func (t folder) unlinkClaim(c *claim) {
 func (t archivist) evictIfUnused(s *step) {
 	t.env.visits++
 	inUse := s.referrers > 0 || s.queued || s.storedLive || t.staysResident(s)
-	if !inUse && t.steps.get(s.name) == s { // A copy may have taken its place.
-		t.steps.remove(s.name)
+	if !inUse && t.steps.Get(s.name) == s { // A copy may have taken its place.
+		t.steps.Remove(s.name)
 		t.weight -= s.weight()
 	}
 }

@@ -18,7 +18,7 @@ type summary struct {
 
 // codeWholeState writes all that is the same on every replica, for Digest.
 func (t *Task) codeWholeState(c *codec) {
-	s := summary{totals: t.totals, live: slices.Collect(t.live.values())}
+	s := summary{totals: t.totals, live: slices.Collect(t.live.Values())}
 	s.firstSettings = 0 // A replica that began from a summary of format 1 may not know it.
 	for claim := range t.activeClaims(anyActive, oldestFirst) {
 		s.active = append(s.active, claim.last)

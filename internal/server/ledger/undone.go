@@ -68,7 +68,7 @@ func (t *taskState) cancellerOf(c *claim) string {
 }
 
 func (t *taskState) stepNameOf(attempt offset) string {
-	if s := t.live.get(attempt); s != nil {
+	if s := t.live.Get(attempt); s != nil {
 		return s.name
 	}
 	var began fact

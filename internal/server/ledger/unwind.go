@@ -47,9 +47,9 @@ func (x *call) adoptWhatStays() {
 // it returns the newest FOUND claim, if any. A claim that was never committed counts as newer than
 // every commit, and one in doubt holds up all that are older.
 func (t *taskState) cancellationWaits() (newestFound *claim, waits bool) {
-	newest := t.nextActive(anyInDoubt|anyFound, newestFirst.start(), newestFirst)
+	newest := t.nextActive(anyInDoubt|anyFound, newestFirst.Start(), newestFirst)
 	for newest != nil && t.closeGoesPast(newest) {
-		newest = t.nextActive(anyInDoubt|anyFound, newestFirst.beyond(newest.at), newestFirst)
+		newest = t.nextActive(anyInDoubt|anyFound, newestFirst.Beyond(newest.at), newestFirst)
 	}
 	return newest, t.countActive(anyCancelling) > 0 || newest != nil && newest.state == inDoubt
 }

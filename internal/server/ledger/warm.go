@@ -61,4 +61,4 @@ func (t *Task) Prefetch(ends bool, size int) {
 }
 
 // BetweenSteps reports, at no cost, that a task has no step in memory: no Begin is then a repeat or a retry.
-func (t *Task) BetweenSteps() bool { return !t.rests() && t.steps.len() == 0 }
+func (t *Task) BetweenSteps() bool { return !t.rests() && t.steps.Len() == 0 }

@@ -27,17 +27,23 @@ func (known *Comparer) Same(a, b, decimals []byte) bool {
 	if bytes.Equal(a, b) {
 		return true
 	}
-	first := known.Of(a, decimals)
-	return first.Ok && first == known.Of(b, decimals)
+	first := known.of(a, decimals)
+	return first.ok && first == known.of(b, decimals)
+}
+
+// Digest is the same for all spellings of a value. It is not ok for a text that Same compares only as bytes.
+func (known *Comparer) Digest(text, decimals []byte) (digest [sha256.Size]byte, ok bool) {
+	value := known.of(text, decimals)
+	return value.digest, value.ok
 }
 
 // A jsonValue is not ok for a text whose reading would lose something. A bare number may be a code, such as 12E45.
 type jsonValue struct {
-	Digest [sha256.Size]byte
-	Ok     bool
+	digest [sha256.Size]byte
+	ok     bool
 }
 
-// Comparer keeps the latest values by their texts' hashes, since one command may compare a request hundreds of times.
+// A Comparer keeps the latest values by their texts' hashes, since one command may compare a request hundreds of times.
 type Comparer map[[3]uint64]jsonValue
 
 const valuesKept = 512
@@ -45,7 +51,7 @@ const valuesKept = 512
 // The seeds change no answer. Nobody knows them, so nobody can choose two texts with one key.
 var valuesSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-func (known *Comparer) Of(text, decimals []byte) jsonValue {
+func (known *Comparer) of(text, decimals []byte) jsonValue {
 	text = bytes.TrimLeft(text, " \t\r\n")
 	if len(text) == 0 || len(text) > maxComparedBytes || text[0] != '{' && text[0] != '[' && (text[0] != '"' || len(decimals) == 0) {
 		return jsonValue{}
