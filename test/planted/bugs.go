@@ -164,7 +164,7 @@ var bugs = append([]bug{
 		{"ledger/budgets/budgets.go", "total := a.Reserved\n", "var total Sum\n"},
 	}},
 	{"a close that leaves attempts running", []edit{
-		{"ledger/closing.go", "return t.closure != nil && t.live.len() > 0", "return false"},
+		{"ledger/closing.go", "return t.closure != nil && t.live.Len() > 0", "return false"},
 	}},
 	{"a close that skips an effect", []edit{
 		{"ledger/closing.go", "t.closure.cursor = t.lastEffect", "t.closure.cursor = max(t.lastEffect, 1) - 1"},
@@ -176,6 +176,6 @@ var bugs = append([]bug{
 		{"ledger/tombstone.go", " || t.active.count > 0", ""},
 	}},
 	{"a tombstone that is lost when it leaves memory", []edit{
-		{"ledger/tombstone.go", "w.Put(t.numberedKey(familyChunk, 0), c.Buf)", "w.Delete(t.numberedKey(familyChunk, 0))"},
+		{"ledger/tombstone.go", "w.Put(taskstore.ChunkKey(t.key, 0), c.Buf)", "w.Delete(taskstore.ChunkKey(t.key, 0))"},
 	}},
 }, slices.Concat(shardBugs, damageBugs, ruleBugs, tourBugs, stepBugs, recoveryBugs)...)

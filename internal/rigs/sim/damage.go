@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 )
 
@@ -178,8 +179,8 @@ func (m *machine) records(group uint32) (records []record) {
 		}
 		state.Group(group).Scan(nil, nil, func(key, value []byte) bool {
 			r := record{keys: storage.OneKey(key)}
-			if task, ok := ledger.TaskAround(key); ok {
-				if at, ok := ledger.ChunkOffset(task, key); ok {
+			if task, ok := taskstore.TaskAround(key); ok {
+				if at, ok := taskstore.ChunkOffset(task, key); ok {
 					r.task, r.from, r.to = task, at, at+uint64(len(value))
 				}
 			}

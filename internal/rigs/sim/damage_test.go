@@ -9,6 +9,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/node"
 	"intentledger/internal/server/storage"
 )
@@ -162,7 +163,7 @@ func TestRecordsThatBelongToNoTaskAreMended(t *testing.T) {
 		g.gone = true
 		s.sleep(2500 * ms)
 		leader, b, _ := s.trio()
-		leader.loseKeys(1, storage.KeyRange{Lo: []byte{ledger.TaskTag + 1}})
+		leader.loseKeys(1, storage.KeyRange{Lo: []byte{taskstore.TaskTag + 1}})
 		b.loseKeys(directory.Group, storage.KeyRange{})
 		s.restart(leader, b)
 		s.mendsItself()
@@ -174,10 +175,10 @@ func TestARecordThatFollowsFromItsHistoryNeedsNoPeer(t *testing.T) {
 	play(t, set(1, 1, 1), func(s scene) {
 		b := s.fill(1, 1, 20)
 		m := s.machines[0]
-		_, hi := ledger.TaskBounds(ledger.Key{Name: b.trips[0].task})
+		_, hi := taskstore.TaskBounds(ledger.Key{Name: b.trips[0].task})
 		chunks := s.chunks(m, b.trips[0])
 		last := chunks[len(chunks)-1]
-		m.loseKeys(1, storage.KeyRange{Lo: ledger.ChunkKey(last.task, last.to+1), Hi: hi})
+		m.loseKeys(1, storage.KeyRange{Lo: taskstore.ChunkKey(last.task, last.to+1), Hi: hi})
 		m.kill()
 		m.start()
 		s.mendsItself(b)

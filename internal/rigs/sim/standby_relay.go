@@ -11,7 +11,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/facts"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/standby"
 	"intentledger/internal/server/wire"
 )
@@ -153,7 +153,7 @@ func (l *relayLink) scan(a *actor) (changes []facts.Change) {
 		changes, request.From = slices.Concat(changes, changesIn(page.Entry), logged), page.Next
 	}
 	rank := func(c facts.Change) uint64 {
-		if ledger.IsTombstone(c.Facts) {
+		if taskstore.IsTombstone(c.Facts) {
 			return 0
 		}
 		return 1 + c.Offset

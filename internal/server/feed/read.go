@@ -5,6 +5,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -83,8 +84,8 @@ func ScanBatches(store ledger.Store, stored *wire.FeedHead, visit func(number ui
 }
 
 // Replay fills a page with events of a namespace's stored tasks.
-func Replay(store ledger.KeyedStore, tuning *ledger.Tuning, namespace string, page *wire.FeedPage) {
-	tasks, next := ledger.TasksFrom(store, namespace, page.Place.Replay.Key)
+func Replay(store taskstore.KeyedStore, tuning *ledger.Tuning, namespace string, page *wire.FeedPage) {
+	tasks, next := taskstore.TasksFrom(store, namespace, page.Place.Replay.Key)
 	page.Place.Replay = Walk(store, tuning, page.Place.Replay, tasks, next, func(task *ledger.Task, from uint64, size int) (end uint64) {
 		page.Batch, end = task.ReplayFeed(page.Batch, from, size)
 		return end

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -18,7 +19,7 @@ func TaskKeys() storage.KeyRange { return newKeys }
 // Touches reports whether any of a task's records may be lost.
 func (l Loss) Touches(task ledger.Key) bool {
 	const tagAndHash = 9
-	return slices.ContainsFunc(l, families(slices.Concat(oldKeys.Lo, ledger.TaskPrefix(task)[tagAndHash:]), 0, 0xff).Overlaps)
+	return slices.ContainsFunc(l, families(slices.Concat(oldKeys.Lo, taskstore.TaskPrefix(task)[tagAndHash:]), 0, 0xff).Overlaps)
 }
 
 func (l Loss) encode() []byte {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/mend"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
@@ -83,7 +84,7 @@ func TestMigratedStoresMendEachOtherUnlessAllHaveLostOneKey(t *testing.T) {
 		}
 		for n := range tasks {
 			task := ledger.Key{Namespace: "ns", Name: fmt.Sprint("trip-", 10+n)}
-			lo, hi := ledger.TaskBounds(task)
+			lo, hi := taskstore.TaskBounds(task)
 			if stores[0].Whole(storage.KeyRange{Lo: lo, Hi: hi}) && string(ledger.Open(&ledger.Env{Store: stores[0]}, task).Export(0)) != history {
 				t.Fatalf("seed %d: %s is in no hole, and lacks part of its history", seed, task.Name)
 			}

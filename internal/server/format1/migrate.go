@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"time"
 
-	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/ledger/naming"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 )
 
@@ -124,7 +124,7 @@ func (m *groupMigration) copyHistories() (bigTasks [][]byte, err error) {
 			m.batch.Delete(key.rewritten()) // An earlier run may have copied it.
 		case key.family == familyChunk:
 			m.batch.Put(key.rewritten(), value)
-			if ledger.IsTombstone(value) {
+			if taskstore.IsTombstone(value) {
 				lastShrunk = bytes.Clone(key.task)
 			}
 		case !bytes.Equal(key.task, lastBig):

@@ -13,7 +13,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -128,7 +128,9 @@ func parseFeedCursor(text string) *wire.FeedCursor {
 	if err != nil || end < 0 || end > maxCursorBytes || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
 		return nil
 	}
-	outsideTasks := func(p *wire.FeedPlace) bool { return len(p.Replay.GetKey()) > 0 && p.Replay.Key[0] != ledger.TaskTag }
+	outsideTasks := func(p *wire.FeedPlace) bool {
+		return len(p.Replay.GetKey()) > 0 && p.Replay.Key[0] != taskstore.TaskTag
+	}
 	if cursor.UnmarshalVT(data[:end]) != nil || slices.ContainsFunc(cursor.Places, outsideTasks) {
 		return nil
 	}

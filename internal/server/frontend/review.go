@@ -14,6 +14,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -75,8 +76,8 @@ func (v reviewService) Import(ctx context.Context, r *v1.ImportRequest) (*v1.Imp
 // claimElsewhere returns the claim of another task that has an import's token, or nil. An observer
 // makes its tokens up.
 func (v reviewService) claimElsewhere(ctx context.Context, r *v1.ImportRequest) (*v1.Claim, error) {
-	route, isToken := ledger.RouteOfToken(r.Token)
-	if !isToken || r.Observed || route == ledger.RouteOf(r.Task) {
+	route, isToken := taskstore.RouteOfToken(r.Token)
+	if !isToken || r.Observed || route == taskstore.RouteOf(r.Task) {
 		return nil, nil
 	}
 	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Find{Find: &wire.TokenQuery{Token: r.Token}}})
@@ -118,7 +119,7 @@ func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest
 	}
 	if page.More {
 		last := response.Claims[len(response.Claims)-1]
-		response.NextCursor = fmt.Sprint(last.SinceMs, ".", last.Claim.Token, ".", ledger.RoutingHash(last.Claim.Task))
+		response.NextCursor = fmt.Sprint(last.SinceMs, ".", last.Claim.Token, ".", taskstore.RoutingHash(last.Claim.Task))
 	}
 	return response, nil
 }

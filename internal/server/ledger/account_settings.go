@@ -23,14 +23,16 @@ const (
 )
 
 // SettingsTask names the task that has an account's settings. It is in the account's partition.
-func SettingsTask(namespace, account string) Key { return Key{accountsNamespace + namespace, account} }
+func SettingsTask(namespace, account string) Key {
+	return Key{Namespace: accountsNamespace + namespace, Name: account}
+}
 
 func namespaceOfAccount(task Key) (namespace string, isAccount bool) {
 	return strings.CutPrefix(task.Namespace, accountsNamespace)
 }
 
 // IsAccount reports whether a key is that of a SettingsTask.
-func (k Key) IsAccount() bool { return strings.HasPrefix(k.Namespace, accountsNamespace) }
+func IsAccount(task Key) bool { return strings.HasPrefix(task.Namespace, accountsNamespace) }
 
 // lastSettings returns the latest facts of a SettingsTask, newest first, and their Unix times.
 func (t *taskState) lastSettings(limit int) (told []*wire.AccountFact, atMs []int64) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // An archive is what a big task knows in memory of its indexes in the store, which is enough
@@ -12,7 +13,7 @@ import (
 type archive struct {
 	extent
 	changes
-	filter  filter
+	filter  taskstore.Filter
 	next    *spill  // Written by Save, and not yet known to be readable.
 	written changes // Readable, and not yet dropped from memory.
 	// keepsWrittenOff says that every claim for which staysInMemory holds is resident. See recoverWrittenOff.
@@ -41,10 +42,10 @@ func (t *taskState) findStep(name string) *step {
 	if s := t.steps.Get(name); s != nil {
 		return s
 	}
-	if t.archive == nil || !t.mayHave(stepMark(name)) {
+	if t.archive == nil || !t.mayHave(taskstore.StepMark(name)) {
 		return t.finishedStep(name)
 	}
-	record := t.get(t.stepKey(familyStep, name))
+	record := t.get(t.key.StepKey(taskstore.FamilyStep, name))
 	if record == nil {
 		return nil
 	}
@@ -60,6 +61,23 @@ func (t *taskState) findStep(name string) *step {
 func (t *factLog) get(key []byte) []byte {
 	t.env.chunks.Reads++
 	return t.env.Store.Get(key)
+}
+
+// mayHave is false only if the archive has nothing with that mark. The filter is built when
+// it is first needed, and again when it is full.
+func (t *taskState) mayHave(m taskstore.Mark) bool {
+	a := t.archive
+	if a == nil || a.end == 0 {
+		return false
+	}
+	if a.filter.Full() {
+		t.buildFilter()
+	}
+	return a.filter.MayHave(m)
+}
+
+func (t *taskState) buildFilter() {
+	t.archive.filter = taskstore.ReadFilter(t.env.Store, t.key, t.archive.end)
 }
 
 func (t *taskState) mustFindStep(name string) *step {
@@ -96,7 +114,7 @@ func (t *taskState) readClaim(k token) *claim {
 	if t.summarized() == 0 {
 		return t.finishedClaim(k)
 	}
-	record := t.get(t.claimKey(k))
+	record := t.get(t.key.ClaimKey(k))
 	if record == nil {
 		return nil
 	}
@@ -107,7 +125,7 @@ func (t *taskState) readClaim(k token) *claim {
 }
 
 func (t *taskState) findClaimByText(text string) *claim {
-	if k, ok := parseToken(text); ok {
+	if k, ok := taskstore.ParseToken(text); ok {
 		return t.findClaim(k)
 	}
 	return nil
@@ -115,7 +133,7 @@ func (t *taskState) findClaimByText(text string) *claim {
 
 // findRepeat is findClaim for a token of the step's live attempt, which is nearly always new.
 func (t *taskState) findRepeat(s *step, k token) *claim {
-	if len(s.claims) == 0 || t.claims.Get(k) == nil && !t.mayHave(tokenMark(k)) {
+	if len(s.claims) == 0 || t.claims.Get(k) == nil && !t.mayHave(taskstore.TokenMark(k)) {
 		return nil
 	}
 	return t.findClaim(k)
@@ -165,21 +183,21 @@ func (t *taskState) claimAsOf(at offset) *claim {
 // archivedHolders appends the archive's claims that overlap s and are not resident, from an
 // entry to the end of its bucket, until there are limit.
 func (t *taskState) archivedHolders(holders []*claim, s *slot, first slotEntry, limit int, passes func(offset) bool) []*claim {
-	if t.archive == nil || s.from >= t.archive.horizon[first.bucket%spanClasses] || !t.mayHave(markOf(first.bucket)) {
+	if t.archive == nil || s.from >= t.archive.horizon[first.bucket%spanClasses] || !t.mayHave(taskstore.MarkOf(first.bucket)) {
 		return holders
 	}
-	next, from, end := first, s.from, t.slotKey(slotEntry{bucket: first.bucket, from: s.to})
+	next, from, end := first, s.from, t.key.SlotKey(first.bucket, s.to, 0)
 	for more := true; more && len(holders) < limit; {
 		var hits []offset
 		room := limit - len(holders)
 		more = false
-		t.env.Store.Scan(t.slotKey(next), end, func(key, value []byte) bool {
-			next = parseSlotKey(next.bucket, key)
+		t.env.Store.Scan(t.key.SlotKey(next.bucket, next.from, next.at), end, func(key, value []byte) bool {
+			next.from, next.at = taskstore.ParseSlotKey(key)
 			more = len(hits) == room
 			if more {
 				return false
 			}
-			if c := history.Decoder(value); next.from+int64(codeLength(&c, 0)) > from && !passes(next.at) {
+			if c := history.Decoder(value); next.from+int64(taskstore.CodeLength(&c, 0)) > from && !passes(next.at) {
 				hits = append(hits, next.at)
 			}
 			return true
@@ -208,11 +226,11 @@ func (t *taskState) effectsAfter(seq uint64, limit int) []offset {
 		facts = append(facts, page[:min(len(page), limit-len(facts))]...)
 	}
 	if archived := t.lastEffect - uint64(len(t.effects)); seq < archived {
-		t.env.Store.Scan(t.numberedKey(familyEffects, seq+1), t.numberedKey(familyEffects, archived+1), func(key, value []byte) bool {
+		t.env.Store.Scan(t.key.NumberedKey(taskstore.FamilyEffects, seq+1), t.key.NumberedKey(taskstore.FamilyEffects, archived+1), func(key, value []byte) bool {
 			var page []offset
 			c := history.Decoder(value)
 			codeOffsets(&c, &page)
-			take(page, keyNumber(key))
+			take(page, taskstore.KeyNumber(key))
 			return len(facts) < limit
 		})
 	}

@@ -6,6 +6,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -237,14 +238,14 @@ func (x *spiller) writeChanges() {
 		return
 	}
 	for _, ch := range log.all[log.stored:] {
-		x.put(x.numberedKey(familyChange, uint64(ch.at)), ch.code)
+		x.put(x.key.NumberedKey(taskstore.FamilyChange, uint64(ch.at)), ch.code)
 	}
 	log.stored = len(log.all)
 }
 
 func (t archivist) loadChanges() {
-	t.scanFamily(familyChange, func(key []byte, c *codec) {
-		ch := &change{at: offset(keyNumber(key))}
+	taskstore.ScanFamily(t.env.Store, t.key, taskstore.FamilyChange, func(key []byte, c *codec) {
+		ch := &change{at: offset(taskstore.KeyNumber(key))}
 		ch.code(c)
 		t.addChange(ch)
 		t.changeLog.stored++

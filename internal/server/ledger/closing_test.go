@@ -9,6 +9,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -112,7 +113,7 @@ func bigTask(t *testing.T, effects int) (r *replica, tokens []string) {
 }
 
 func (r *replica) due() []ledger.Key {
-	tasks, _ := ledger.DueForUpkeep(r.store, r.nowMs, nil, 10)
+	tasks, _ := taskstore.DueForUpkeep(r.store, r.nowMs, nil, 10)
 	return tasks
 }
 

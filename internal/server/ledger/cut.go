@@ -1,11 +1,13 @@
 package ledger
 
+import "intentledger/internal/server/ledger/taskstore"
+
 // CutHistory cuts a whole history between facts, into pieces of about a size. A tombstone's record stays whole.
 func CutHistory(history []byte, size int) [][]byte { return CutFacts(0, history, size) }
 
 // CutFacts is CutHistory for the part from an offset on.
 func CutFacts(from uint64, history []byte, size int) (pieces [][]byte) {
-	if IsTombstone(history) {
+	if taskstore.IsTombstone(history) {
 		return [][]byte{history}
 	}
 	for at := 0; at < len(history); {

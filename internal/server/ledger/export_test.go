@@ -1,7 +1,9 @@
 package ledger
 
+import "intentledger/internal/server/ledger/taskstore"
+
 // StepMark lets a test find two names that the finished index cannot tell apart by their marks.
-func StepMark(name string) uint32 { return uint32(stepMark(name)) }
+func StepMark(name string) uint32 { return uint32(taskstore.StepMark(name)) }
 
 // DefaultTuning returns a copy.
 func DefaultTuning() Tuning { return defaultTuning }
@@ -10,7 +12,7 @@ func DefaultTuning() Tuning { return defaultTuning }
 func (e *Env) Visits() int { return e.visits }
 
 // PutHistory stores a task's facts as one chunk, for a test to open.
-func PutHistory(w Writer, t *Task, facts []byte) { w.Put(t.numberedKey(familyChunk, 0), facts) }
+func PutHistory(w Writer, t *Task, facts []byte) { w.Put(taskstore.ChunkKey(t.key, 0), facts) }
 
 // ForgetOrder leaves a live step as the second release's summaries hold it, without its first attempt.
 func (t *Task) ForgetOrder(step string) { t.rulebook().findStep(step).first = 0 }

@@ -3,6 +3,8 @@ package ledger
 import (
 	"math"
 	"slices"
+
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // A small task lives for many steps and then needs almost nothing of the finished ones. So
@@ -13,9 +15,9 @@ import (
 // Its claims stay in the slot index. A record of something that is resident is stale, and so
 // is any but its newest. A task with an archive has no finished index.
 type finishedEntry struct {
-	mark  mark   // Of a step's name or a claim's token.
-	at    uint32 // The fact that finished the step, or the claim's latest.
-	first uint32 // A step's order.
+	mark  taskstore.Mark // Of a step's name or a claim's token.
+	at    uint32         // The fact that finished the step, or the claim's latest.
+	first uint32         // A step's order.
 }
 
 const maxFinished = 64
@@ -29,7 +31,7 @@ func (t folder) packFinished() {
 		if c.staysInMemory() || !c.step.done() {
 			return false
 		}
-		t.finished = append(t.finished, finishedEntry{tokenMark(c.token), uint32(c.last), 0})
+		t.finished = append(t.finished, finishedEntry{taskstore.TokenMark(c.token), uint32(c.last), 0})
 		t.unlinkClaim(c)
 		*c = claim{} // It may be the room's.
 		return true
@@ -38,7 +40,7 @@ func (t folder) packFinished() {
 		if !s.done() || s.links != nil || s.referrers > 0 {
 			return false
 		}
-		t.finished = append(t.finished, finishedEntry{stepMark(s.name), uint32(s.result), uint32(s.first)})
+		t.finished = append(t.finished, finishedEntry{taskstore.StepMark(s.name), uint32(s.result), uint32(s.first)})
 		t.weight -= s.weight()
 		*s = step{}
 		return true
@@ -62,7 +64,7 @@ func (t *taskState) finishedStep(name string) *step {
 	if len(t.finished) == 0 {
 		return nil
 	}
-	m := stepMark(name)
+	m := taskstore.StepMark(name)
 	for _, r := range slices.Backward(t.finished) { // A step that was reopened has finished twice.
 		if r.mark == m {
 			if s, _ := t.unpack(r); s != nil && s.name == name {
@@ -74,7 +76,7 @@ func (t *taskState) finishedStep(name string) *step {
 }
 
 func (t *taskState) finishedClaim(k token) *claim {
-	m := tokenMark(k)
+	m := taskstore.TokenMark(k)
 	for _, r := range slices.Backward(t.finished) {
 		if r.mark == m {
 			if _, c := t.unpack(r); c != nil && c.token == k {

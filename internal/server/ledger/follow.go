@@ -2,10 +2,10 @@ package ledger
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // End is the offset at which the task's next fact will lie. It is 0 for a tombstone.
@@ -18,7 +18,7 @@ func (t *Task) Shrunk() bool { return !t.rests() && t.tomb != nil }
 // facts from there on, or the record of the tombstone. The result must not be written to.
 func (t *Task) Export(from uint64) []byte {
 	if t.Shrunk() {
-		c := codec{Buf: []byte{tombstoneTag}}
+		c := codec{Buf: []byte{taskstore.TombstoneTag}}
 		t.archivist().codeTombstone(&c)
 		return c.Buf
 	}
@@ -61,7 +61,7 @@ func (t *Task) Follow(from uint64, facts []byte) error {
 	}
 	t.enter()
 	defer t.leave()
-	if IsTombstone(facts) {
+	if taskstore.IsTombstone(facts) {
 		t.followTombstone(facts)
 		return nil
 	}
@@ -89,9 +89,6 @@ func (t *Task) Follow(from uint64, facts []byte) error {
 	t.archivist().evictSome(evictedPerFact * (t.facts - factsBefore))
 	return nil
 }
-
-// IsTombstone reports whether what was exported is a tombstone's record.
-func IsTombstone(exported []byte) bool { return len(exported) > 0 && exported[0] == tombstoneTag }
 
 func (t *Task) followTombstone(record []byte) {
 	t.tomb, t.closure = &tombstone{}, &closure{}
@@ -122,8 +119,8 @@ func wholeFacts(facts []byte, at offset, limit int) (size int) {
 
 // CheckFacts says whether bytes from outside the cluster are whole facts of known kinds.
 func CheckFacts(from uint64, facts []byte) error {
-	return CatchCorruption(func() error {
-		if IsTombstone(facts) {
+	return taskstore.CatchCorruption(func() error {
+		if taskstore.IsTombstone(facts) {
 			return New(&Env{}, Key{}).Follow(0, facts)
 		}
 		for c := history.Decoder(facts); len(c.Buf) > 0; {
@@ -132,19 +129,4 @@ func CheckFacts(from uint64, facts []byte) error {
 		}
 		return nil
 	})
-}
-
-// CatchCorruption turns a panic with ErrCorrupt into an error.
-func CatchCorruption(do func() error) (err error) {
-	defer func() {
-		cause := recover()
-		if cause == nil {
-			return
-		}
-		err, _ = cause.(error)
-		if !errors.Is(err, history.ErrCorrupt) {
-			panic(cause)
-		}
-	}()
-	return do()
 }

@@ -12,6 +12,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // testdata/format1.hex, closed1.hex and tombstone1.hex must never be regenerated. The first release made them from the
@@ -54,7 +55,7 @@ func loadFixture(tb testing.TB, name string) *replica {
 // keyInFormat2 does to the fixtures' one task what the migration does.
 func keyInFormat2(old []byte) []byte {
 	if rest, ok := bytes.CutPrefix(old, []byte("t\x02ns\x04trip")); ok {
-		return append(ledger.TaskPrefix(key), rest...)
+		return append(taskstore.TaskPrefix(key), rest...)
 	}
 	return old
 }

@@ -9,6 +9,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/ledger/core"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // Each command of a careless trip first runs to its end and is taken back, at any stage of a Save.
@@ -117,7 +118,7 @@ func TestAGuardLeavesACorruptHistoryToThoseWhoMendIt(t *testing.T) {
 	t.Parallel()
 	r := newReplica(t, nil)
 	guard := ledger.Guard{Caught: func(ledger.Key, error) { t.Error("it passes for a bug in the rules") }}
-	if ledger.CatchCorruption(func() error { return guard.Try(r.Task, func() { _ = r.Follow(0, []byte{200, 1, 2}) }) }) == nil {
+	if taskstore.CatchCorruption(func() error { return guard.Try(r.Task, func() { _ = r.Follow(0, []byte{200, 1, 2}) }) }) == nil {
 		t.Error("the corruption is hidden")
 	}
 }

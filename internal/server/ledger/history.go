@@ -1,9 +1,8 @@
 package ledger
 
 import (
-	"bytes"
-
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // This file joins a task's facts to their bytes, which package history keeps.
@@ -71,15 +70,7 @@ func (t *factLog) blockAt(at offset) history.Block {
 	if b, ok := t.history.BlockAt(at); ok {
 		return b
 	}
-	return t.env.chunks.At(t.owner(), at, func() history.Block { return t.readChunk(at) })
-}
-
-func (t *factLog) readChunk(at offset) (b history.Block) {
-	t.env.Store.ScanBack(t.numberedKey(familyChunk, 0), t.numberedKey(familyChunk, uint64(at)+1), func(key, value []byte) bool {
-		b = history.Block{At: offset(keyNumber(key)), Data: bytes.Clone(value)}
-		return false
-	})
-	return b
+	return t.env.chunks.At(t.owner(), at, func() history.Block { return taskstore.ReadChunk(t.env.Store, t.key, at) })
 }
 
 // owner names the task in what its Env keeps of the store. A pointer would keep a dropped task in memory.
@@ -138,14 +129,8 @@ func (t *factLog) readPayload(at offset) []byte {
 
 // saveHistory writes the facts that are new since the last Save.
 func (t *factLog) saveHistory(w Writer) {
-	for h := &t.history; h.Saved() < h.End(); {
-		start := h.Saved()
-		key := t.numberedKey(familyChunk, uint64(start))
-		t.env.parts = h.NextChunk(t.env.parts[:0], t.env.tuning().ChunkBytes)
-		w.PutLasting(key, t.env.parts)
-		t.saveHeads(w, start, t.env.parts)
-		clear(t.env.parts)
-	}
+	tuning := t.env.tuning()
+	t.env.saver.Save(w, t.key, &t.history, taskstore.Chunking{ChunkBytes: tuning.ChunkBytes, HeadsFrom: offset(tuning.HeadsFrom), Skim: skimFact})
 }
 
 // mostGrantBytes stay in memory for a task's calls under way, which may have 50 GB of requests.

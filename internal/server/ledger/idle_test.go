@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -158,7 +159,7 @@ func TestATombstoneTakesAtMost64BytesBesidesItsName(t *testing.T) {
 	r.nowMs += 900 * dayMs
 	r.must(upkeep)
 	r.flush()
-	if record := r.store.Get(ledger.ChunkKey(key, 0)); !ledger.IsTombstone(record) || len(record) > 64 {
+	if record := r.store.Get(taskstore.ChunkKey(key, 0)); !taskstore.IsTombstone(record) || len(record) > 64 {
 		t.Errorf("it has %d bytes: %x", len(record), record)
 	} else {
 		t.Logf("%d bytes", len(record))

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -107,7 +108,7 @@ func (x *call) refuseKnownToken(c *claim) *v1.Result {
 }
 
 func (x *call) refuseBadToken() *v1.Result {
-	return x.errorf(connect.CodeInvalidArgument, "token must be %d of A-Z and 2-7; leave it out if the call carried none", tokenLength)
+	return x.errorf(connect.CodeInvalidArgument, "token must be %d of A-Z and 2-7; leave it out if the call carried none", taskstore.TokenLength)
 }
 
 func (x *call) refuseUntilSearched() *v1.Result {
@@ -214,12 +215,12 @@ func flagsOfImport(r *v1.ImportRequest) (said flags) {
 // importToken derives a token that is left out from the effect and its base. It differs after a restore.
 func (t rulebook) importToken(r *v1.ImportRequest, s slot) (token, bool) {
 	if r.Token != "" {
-		return parseToken(r.Token)
+		return taskstore.ParseToken(r.Token)
 	}
 	c := codec{}
 	identity := terms{slot: s, provider: r.Provider}
 	identity.code(&c)
-	return t.routed(t.hashClaim(&v1.Attempt{Step: r.Follows.GetToken()}, string(append(c.Buf, r.Receipt...)))), true
+	return t.hashClaim(&v1.Attempt{Step: r.Follows.GetToken()}, string(append(c.Buf, r.Receipt...))).Routed(t.key.Name), true
 }
 
 func (t rulebook) isImportOf(c *claim, r *v1.ImportRequest, s slot) bool {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // An imported follow-up is recorded like a reported one, so that a statement's line and a webhook count once.
@@ -16,7 +17,7 @@ func (x *call) importPart(r *v1.ImportRequest) *v1.Result {
 	if named == nil {
 		return x.unknownToken(r.Terms.Of)
 	}
-	if _, ok := parseToken(r.Token); r.Token != "" && !ok {
+	if _, ok := taskstore.ParseToken(r.Token); r.Token != "" && !ok {
 		return x.refuseBadToken()
 	}
 	if named.provider != r.Provider {
@@ -48,7 +49,7 @@ func (x *call) termsLike(sale, like *claim, asked *v1.Terms) partTerms {
 }
 
 func (t rulebook) tokenOfReported(sale *claim, purpose v1.Purpose, key string) token {
-	return t.routed(t.hashClaim(&v1.Attempt{Step: sale.tokenText()}, nameOf(purpose)+"/"+key))
+	return t.hashClaim(&v1.Attempt{Step: sale.tokenText()}, nameOf(purpose)+"/"+key).Routed(t.key.Name)
 }
 
 // hasMadeUpToken reports whether a part was recorded without the token that its call carried.
@@ -65,7 +66,7 @@ func (x *call) termsOfPart(sale *claim, asked *v1.Terms, r *v1.ImportRequest) (*
 	if known := x.findClaimByText(r.Token); known != nil {
 		return nil, x.refuseKnownToken(known)
 	}
-	if given, ok := parseToken(r.Token); ok {
+	if given, ok := taskstore.ParseToken(r.Token); ok {
 		p.token = given
 	}
 	var why string

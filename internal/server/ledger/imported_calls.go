@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -16,8 +17,8 @@ func (t rulebook) tellsOfLostCall(r *v1.ImportRequest) bool {
 	if r == nil || r.Observed || r.Step == DefaultImportStep || !t.env.Held {
 		return false
 	}
-	route, isToken := RouteOfToken(r.Token)
-	return isToken && route == RouteOf(r.Task)
+	route, isToken := taskstore.RouteOfToken(r.Token)
+	return isToken && route == taskstore.RouteOf(r.Task)
 }
 
 // withOwnSwap gives a booking the base that no statement can name: the effect in its slot that its step had made, and that a statement

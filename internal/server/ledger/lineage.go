@@ -140,7 +140,7 @@ func (t presenter) showLineage(c *claim) string {
 	}
 	var granted fact
 	t.readKind(first, factGranted, &granted)
-	text := granted.terms.token.text()
+	text := granted.terms.token.Text()
 	return string(text[:])
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // Open returns a task as the store has it.
@@ -55,25 +56,25 @@ func (t *Task) Load() {
 }
 
 // firstChunk is nil for an unknown task.
-func (t *factLog) firstChunk(store Store) []byte { return store.Get(t.numberedKey(familyChunk, 0)) }
+func (t *factLog) firstChunk(store Store) []byte { return store.Get(taskstore.ChunkKey(t.key, 0)) }
 
 func (t archivist) loadAfter(first []byte) {
 	env, h := t.env, &t.history
 	t.enter()
 	defer t.leave()
 	defer func() { t.upkeepMs = t.nextUpkeepMs() }()
-	if bytes.HasPrefix(first, []byte{tombstoneTag}) {
+	if bytes.HasPrefix(first, []byte{taskstore.TombstoneTag}) {
 		t.restoreTombstone(first)
 		return
 	}
-	if record := env.Store.Get(t.familyKey(familySummary)); record != nil {
+	if record := env.Store.Get(t.key.FamilyKey(taskstore.FamilySummary)); record != nil {
 		t.restore(record, first)
 	} else {
 		h.AddSaved(first)
 	}
 	// A scan would read a block of every table, where Bloom filters lead a Get to the right one.
 	for {
-		chunk := env.Store.Get(t.numberedKey(familyChunk, uint64(h.End())))
+		chunk := env.Store.Get(taskstore.ChunkKey(t.key, uint64(h.End())))
 		if len(chunk) == 0 {
 			break
 		}
@@ -125,23 +126,13 @@ func (t archivist) restoreStep(s *step) {
 	}
 }
 
-// scanFamily visits the task's records of a family, with what their keys have after it.
-func (t *factLog) scanFamily(f family, visit func(rest []byte, value *codec)) {
-	prefix := t.familyKey(f)
-	t.env.Store.Scan(prefix, t.familyKey(f+1), func(key, value []byte) bool {
-		c := history.Decoder(value)
-		visit(key[len(prefix):], &c)
-		return true
-	})
-}
-
 func (t archivist) loadNodes() (vacated []offset) {
 	g := t.graph
 	if g == nil {
 		return nil
 	}
-	t.scanFamily(familyNode, func(key []byte, c *codec) {
-		at := offset(keyNumber(key))
+	taskstore.ScanFamily(t.env.Store, t.key, taskstore.FamilyNode, func(key []byte, c *codec) {
+		at := offset(taskstore.KeyNumber(key))
 		n := g.edit(at)
 		n.code(c)
 		g.trackWants(at, +1)
@@ -161,7 +152,7 @@ func (t archivist) loadNodes() (vacated []offset) {
 
 func (t archivist) loadResidentSteps() (steps []*step) {
 	var records []*residentStep
-	t.scanFamily(familyResidentStep, func(name []byte, c *codec) {
+	taskstore.ScanFamily(t.env.Store, t.key, taskstore.FamilyResidentStep, func(name []byte, c *codec) {
 		r := &residentStep{step: step{name: string(name)}}
 		r.code(c)
 		records = append(records, r)
@@ -182,7 +173,7 @@ func (t archivist) loadPages(r *residentStep) {
 	var claims []stepClaim
 	for n := range r.pages {
 		var page []stepClaim
-		c := history.Decoder(t.env.Store.Get(t.pageKey(r.name, n)))
+		c := history.Decoder(t.env.Store.Get(t.key.PageKey(r.name, n)))
 		codeStepClaims(&c, &page)
 		claims, r.big.stored = append(claims, page...), append(r.big.stored, true)
 	}
@@ -192,7 +183,7 @@ func (t archivist) loadPages(r *residentStep) {
 
 // loadActiveClaims returns the latest fact of each, in the order of their grants.
 func (t archivist) loadActiveClaims() (facts []offset) {
-	t.scanFamily(familyActive, func(_ []byte, c *codec) {
+	taskstore.ScanFamily(t.env.Store, t.key, taskstore.FamilyActive, func(_ []byte, c *codec) {
 		var last offset
 		history.Number(c, &last)
 		facts = append(facts, last)

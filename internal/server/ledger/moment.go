@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // RestOfMoment takes two adjoining pieces of a history, of which the first begins at from. It returns how many of
@@ -11,7 +12,7 @@ import (
 //
 // All facts of one request have one time. So a history that is cut after those bytes has only whole requests.
 func RestOfMoment(from uint64, first, second []byte) (size int, _ error) {
-	err := CatchCorruption(func() error {
+	err := taskstore.CatchCorruption(func() error {
 		var lastMs int64
 		for ms := range factTimes(offset(from), first) {
 			lastMs = ms

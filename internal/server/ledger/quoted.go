@@ -3,6 +3,8 @@ package ledger
 import (
 	"strings"
 	"unicode"
+
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // ReadQuotedToken takes a token as a provider or a person passes it on: in any case, and perhaps in groups.
@@ -13,6 +15,6 @@ func ReadQuotedToken(text string) (string, bool) {
 		}
 		return unicode.ToUpper(r)
 	}, text)
-	_, isToken := parseToken(text)
+	_, isToken := taskstore.ParseToken(text)
 	return text, isToken
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // The chunks end anywhere, also among the facts of one command.
@@ -20,7 +21,7 @@ func TestATaskThatIsRebuiltInPartsGivesTheSameAnswers(t *testing.T) {
 		r := newReplica(t, []*ledger.Tuning{nil, eager, sleepy}[seed%3])
 		rebuilder, at := ledger.NewRebuilder(*r.env, key, r.store), uint64(0)
 		for _, chunk := range ledger.CutHistory(steady.Export(0), 1+rng.IntN(2)*rng.IntN(600)) {
-			r.store.Put(ledger.ChunkKey(key, at), chunk)
+			r.store.Put(taskstore.ChunkKey(key, at), chunk)
 			at += uint64(len(chunk))
 			if err := rebuilder.Add(chunk, at == steady.End(), r.store); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"intentledger/internal/server/chain"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // A live task mostly waits, for a model or a provider, and the collector would follow all its pointers at
@@ -43,12 +44,12 @@ type restingTask struct {
 	lastFence                    uint64
 	firstCallMs                  int64 // When its oldest CLAIMED claim was granted, if it has one.
 	attempts                     int32
-	openStep                     mark // Of a step that is not finished, if it has one.
-	attemptID                    mark // Of one of its live attempts, if it has any.
+	openStep                     taskstore.Mark // Of a step that is not finished, if it has one.
+	attemptID                    taskstore.Mark // Of one of its live attempts, if it has any.
 	live, hasRested, hasOpenStep bool
 }
 
-func attemptMark(id string) mark { return markOf(xxhash.Sum64String(id)) }
+func attemptMark(id string) taskstore.Mark { return taskstore.MarkOf(xxhash.Sum64String(id)) }
 
 func (t *taskState) rests() bool { return t.folded == nil }
 
@@ -103,10 +104,10 @@ func (t *Task) Rest() {
 	}
 	for s := range t.steps.Values() {
 		if s.live() {
-			t.resting.attemptID = markOf(s.attemptIDs[len(s.attemptIDs)-1])
+			t.resting.attemptID = taskstore.MarkOf(s.attemptIDs[len(s.attemptIDs)-1])
 		}
 		if !s.done() && (!s.live() || !t.resting.hasOpenStep) { // One with no attempt is the likelier to be retried.
-			t.resting.openStep, t.resting.hasOpenStep = stepMark(s.name), true
+			t.resting.openStep, t.resting.hasOpenStep = taskstore.StepMark(s.name), true
 		}
 	}
 	t.env.awake.keepSpare(t.folded)

@@ -1,42 +1,13 @@
 package ledger
 
-import "bytes"
+import "intentledger/internal/server/ledger/taskstore"
 
 // What package mend needs in order to take a damaged task apart, and put it together again.
-
-// TaskAround returns the task among whose keys a key lies. The key may be any bytes, such as the
-// bound of a hole.
-func TaskAround(key []byte) (task Key, ok bool) {
-	task, ok = ParseTaskKey(key)
-	return task, ok && bytes.HasPrefix(key, TaskPrefix(task))
-}
-
-// TaskBounds returns the range [lo, hi) of exactly the keys that start with the task's prefix.
-func TaskBounds(task Key) (lo, hi []byte) {
-	lo = TaskPrefix(task)
-	hi = bytes.Clone(lo)
-	for hi[len(hi)-1] == 0xff {
-		hi = hi[:len(hi)-1]
-	}
-	hi[len(hi)-1]++
-	return lo, hi
-}
-
-// ChunkKey returns the key of the chunk that starts at an offset, if one does.
-func ChunkKey(task Key, at uint64) []byte {
-	return (&factLog{key: task}).numberedKey(familyChunk, at)
-}
-
-// ChunkOffset is the inverse of ChunkKey, for any key of the task.
-func ChunkOffset(task Key, key []byte) (at uint64, isChunk bool) {
-	at = keyNumber(key)
-	return at, bytes.Equal(key, ChunkKey(task, at))
-}
 
 // Rebuild writes all the records of a task from its whole history, or from its tombstone. It
 // reads no store, so it may run beside the loop, and the task's old records must be gone.
 func Rebuild(env Env, key Key, history []byte, w Writer) error {
-	return CatchCorruption(func() error {
+	return taskstore.CatchCorruption(func() error {
 		t := New(&Env{Cluster: env.Cluster, Tuning: env.Tuning, Store: emptyStore{}}, key)
 		if err := t.Follow(0, history); err != nil {
 			return err
@@ -57,7 +28,7 @@ func NewRebuilder(env Env, key Key, store Store) Rebuilder {
 // Add folds the next chunks, and writes the records that follow from them. The caller writes the chunks.
 // The store must show both before the next call.
 func (r Rebuilder) Add(chunks []byte, last bool, w Writer) error {
-	return CatchCorruption(func() error {
+	return taskstore.CatchCorruption(func() error {
 		t := r.task
 		if t.End() > 0 {
 			t.Saved()
@@ -91,7 +62,7 @@ func (emptyStore) ScanBack(_, _ []byte, _ func(_, _ []byte) bool) {}
 
 // Shows reports whether the task has what another copy exported from an offset.
 func (t *Task) Shows(from uint64, facts []byte) bool {
-	return t.Shrunk() || !IsTombstone(facts) && from+uint64(len(facts)) <= t.End()
+	return t.Shrunk() || !taskstore.IsTombstone(facts) && from+uint64(len(facts)) <= t.End()
 }
 
 // Relist follows a Save, when the store's list for upkeep may be from another time than the task.
@@ -101,10 +72,10 @@ func (t *Task) Relist(w Writer) {
 		return
 	}
 	const whileStalled = 1
-	w.Delete(upkeepKey(whileStalled, t.key))
-	w.Delete(upkeepKey(t.shrinksAtMs(), t.key))
-	w.Delete(upkeepKey(t.due.GetDeadline().GetAtMs(), t.key))
+	w.Delete(taskstore.UpkeepKey(whileStalled, t.key))
+	w.Delete(taskstore.UpkeepKey(t.shrinksAtMs(), t.key))
+	w.Delete(taskstore.UpkeepKey(t.due.GetDeadline().GetAtMs(), t.key))
 	if t.upkeepMs != 0 {
-		w.Put(upkeepKey(t.upkeepMs, t.key), nil)
+		w.Put(taskstore.UpkeepKey(t.upkeepMs, t.key), nil)
 	}
 }

@@ -41,8 +41,8 @@ func (t *Task) Saved() {
 		t.wake()
 	}
 	if a := t.archive; a != nil && a.next != nil {
-		if a.filter.room > 0 {
-			a.filter.add(a.next.marks)
+		if !a.filter.Full() {
+			a.filter.Add(a.next.marks)
 		}
 		t.effects = slices.Clone(t.effects[a.next.effects:])
 		a.written.steps, a.written.claims = append(a.written.steps, a.next.steps...), append(a.written.claims, a.next.claims...)

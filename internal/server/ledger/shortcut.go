@@ -1,6 +1,9 @@
 package ledger
 
-import "intentledger/internal/server/ledger/history"
+import (
+	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/taskstore"
+)
 
 // A task that rests folds its history again at its next call. Most of that history is finished steps, which add up
 // to a few numbers. So a task that has rested encodes its state whenever all its steps have finished, and
@@ -46,7 +49,7 @@ func (f *folded) codeShortcut(c *codec, end *offset) {
 		e := &f.slots.flat[i]
 		c.Word64(&e.bucket)
 		c.Int(&e.from)
-		e.to = e.from + int64(codeLength(c, uint64(e.to-e.from)))
+		e.to = e.from + int64(taskstore.CodeLength(c, uint64(e.to-e.from)))
 		history.Number(c, &e.at)
 	}
 	f.codePositions(c)

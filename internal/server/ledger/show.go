@@ -79,7 +79,7 @@ func (t presenter) showBare(c *claim) *v1.Claim {
 	if n := t.graph.at(c.at); n.follows != 0 {
 		var base fact
 		t.readKind(n.follows, factGranted, &base)
-		text := base.terms.token.text()
+		text := base.terms.token.Text()
 		s.Follows = &v1.Follows{Token: string(text[:]), How: successionOf[n.how]}
 	}
 	return s

@@ -13,6 +13,8 @@ import (
 	"intentledger/internal/server/ledger/naming"
 )
 
+const signBit = 1 << 63
+
 // A slot is a normalized intent. With no span it runs from the lowest int64 to the highest.
 type slot struct {
 	kind, subject string

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // A spill is a summary and the records that go with it. It writes what has changed since the last,
@@ -73,13 +74,14 @@ type spiller struct {
 	w     Writer
 	since offset // The end of the last summary.
 	next  *spill
-	marks []mark
+	marks []taskstore.Mark
 	out   codec // Of put, which would otherwise allocate one for each record.
 }
 
 func (t archivist) spill(w Writer) {
 	if t.staleArchive {
-		t.eraseArchive(w)
+		taskstore.EraseArchive(w, t.key)
+		t.staleArchive = false
 	}
 	if t.archive == nil {
 		t.startArchive()
@@ -96,23 +98,16 @@ func (t archivist) spill(w Writer) {
 	x.writeNodes()
 	x.writeChanges()
 	x.writeEffects()
-	next.marks = encodeMarks(x.marks)
+	next.marks = taskstore.EncodeMarks(x.marks)
 	if len(x.marks) > 0 {
-		w.Put(t.numberedKey(familyMarks, uint64(next.end)), next.marks)
+		w.Put(t.key.NumberedKey(taskstore.FamilyMarks, uint64(next.end)), next.marks)
 	}
 	s := summary{extent: next.extent, totals: t.totals}
 	if t.archive.keepsWrittenOff {
 		s.keepsWrittenOff = 1
 	}
-	next.size += x.put(t.familyKey(familySummary), s.code)
+	next.size += x.put(t.key.FamilyKey(taskstore.FamilySummary), s.code)
 	t.archive.next, t.facts = next, 0
-}
-
-func (t archivist) eraseArchive(w Writer) {
-	w.Erase(t.familyKey(0), t.familyKey(familyHeads))
-	w.Erase(t.familyKey(familyHeads+1), t.familyKey(familyChunk))
-	w.Erase(t.familyKey(familyChunk+1), t.familyKey(0xff))
-	t.staleArchive = false
 }
 
 // startArchive queues all that there is, in an order that does not depend on a map's.
@@ -142,10 +137,10 @@ func (x *spiller) writeStep(s *step) {
 	case stays:
 		x.writeResidentStep(s)
 	default:
-		x.put(x.stepKey(familyStep, s.name), s.codeRecord)
-		x.marks = append(x.marks, stepMark(s.name))
+		x.put(x.key.StepKey(taskstore.FamilyStep, s.name), s.codeRecord)
+		x.marks = append(x.marks, taskstore.StepMark(s.name))
 		if s.storedLive {
-			x.w.Delete(x.stepKey(familyResidentStep, s.name))
+			x.w.Delete(x.key.StepKey(taskstore.FamilyResidentStep, s.name))
 			x.writePages(s, 0)
 		}
 	}
@@ -161,7 +156,7 @@ func (x *spiller) writeResidentStep(s *step) {
 		x.writePages(s, record.pages)
 	}
 	// A step with many decisions or links is written whole, so it delays the next summary as a big one would.
-	x.next.size = max(x.next.size, x.put(x.stepKey(familyResidentStep, s.name), record.code))
+	x.next.size = max(x.next.size, x.put(x.key.StepKey(taskstore.FamilyResidentStep, s.name), record.code))
 }
 
 // writePages leaves the store with so many pages of a step's claims.
@@ -171,13 +166,13 @@ func (x *spiller) writePages(s *step, pages int) {
 		return
 	}
 	for n := pages; n < len(big.stored); n++ {
-		x.w.Delete(x.pageKey(s.name, n))
+		x.w.Delete(x.key.PageKey(s.name, n))
 	}
 	big.stored = append(big.stored, make([]bool, max(pages-len(big.stored), 0))...)[:pages]
 	for n, stored := range big.stored {
 		if !stored {
 			page := s.claims[n*big.pageSize:][:big.pageSize]
-			x.put(x.pageKey(s.name, n), func(c *codec) { codeStepClaims(c, &page) })
+			x.put(x.key.PageKey(s.name, n), func(c *codec) { codeStepClaims(c, &page) })
 			big.stored[n] = true
 		}
 	}
@@ -186,32 +181,32 @@ func (x *spiller) writePages(s *step, pages int) {
 func (x *spiller) writeClaim(c *claim) {
 	latestFact := func(out *codec) { history.Number(out, &c.last) }
 	if c.staysInMemory() {
-		x.put(x.numberedKey(familyActive, uint64(c.at)), latestFact)
+		x.put(x.key.NumberedKey(taskstore.FamilyActive, uint64(c.at)), latestFact)
 		c.storedLive = true
 		return
 	}
 	if c.storedLive {
-		x.w.Delete(x.numberedKey(familyActive, uint64(c.at)))
+		x.w.Delete(x.key.NumberedKey(taskstore.FamilyActive, uint64(c.at)))
 		c.storedLive = false
 	}
-	x.put(x.claimKey(c.token), latestFact)
+	x.put(x.key.ClaimKey(c.token), latestFact)
 	if c.step.runs(c.epoch) {
-		x.marks = append(x.marks, tokenMark(c.token))
+		x.marks = append(x.marks, taskstore.TokenMark(c.token))
 	}
 	for _, e := range c.entries(make([]slotEntry, 0, 2)) {
 		if c.state == committed {
-			x.put(x.slotKey(e), func(out *codec) { codeLength(out, c.length()) })
-			x.marks = append(x.marks, markOf(e.bucket))
+			x.put(x.key.SlotKey(e.bucket, e.from, e.at), func(out *codec) { taskstore.CodeLength(out, c.length()) })
+			x.marks = append(x.marks, taskstore.MarkOf(e.bucket))
 			x.next.horizon[c.class()] = max(x.next.horizon[c.class()], c.to)
 		} else if c.commitSeq != 0 && c.at < x.since {
-			x.w.Delete(x.slotKey(e))
+			x.w.Delete(x.key.SlotKey(e.bucket, e.from, e.at))
 		}
 	}
 }
 
 func (x *spiller) writeNodes() {
 	for _, at := range x.graph.takeChanges() {
-		x.put(x.numberedKey(familyNode, uint64(at)), x.graph.at(at).code)
+		x.put(x.key.NumberedKey(taskstore.FamilyNode, uint64(at)), x.graph.at(at).code)
 	}
 }
 
@@ -219,7 +214,7 @@ func (x *spiller) writeEffects() {
 	seq := x.lastEffect - uint64(len(x.effects))
 	for page := range slices.Chunk(x.effects, effectsPerPage) {
 		seq += uint64(len(page))
-		x.put(x.numberedKey(familyEffects, seq), func(out *codec) { codeOffsets(out, &page) })
+		x.put(x.key.NumberedKey(taskstore.FamilyEffects, seq), func(out *codec) { codeOffsets(out, &page) })
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -35,7 +36,7 @@ func (p *Place) Alias(c *history.Codec) {
 	c.Alias(&p.Account)
 	length := uint64(p.To - p.From)
 	c.Int(&p.From)
-	if length = codeLength(c, length); c.Reading {
+	if length = taskstore.CodeLength(c, length); c.Reading {
 		p.To = p.From + int64(length)
 	}
 }

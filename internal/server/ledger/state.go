@@ -147,7 +147,7 @@ func (t *taskState) initClaim(c *claim, f *fact, stepName string, epoch uint64) 
 // tokenText is made when first needed, which on a follower is never.
 func (c *claim) tokenText() string {
 	if c.text == "" {
-		text := c.token.text()
+		text := c.token.Text()
 		c.text = string(text[:])
 	}
 	return c.text

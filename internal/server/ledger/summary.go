@@ -11,7 +11,7 @@ type summary struct {
 	extent
 	totals
 	keepsWrittenOff uint64 // 1 if the archive does. 0.6.0 cannot read that.
-	// Only format 1 stored these here. Now each has a record of its own; see keys.go.
+	// Only format 1 stored these here. Now each has a record of its own; see package taskstore.
 	live   []*step
 	active []offset // The latest fact of each active claim.
 }

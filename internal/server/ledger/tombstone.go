@@ -1,14 +1,13 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/clock"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -21,9 +20,6 @@ type tombstone struct {
 	// deleted them some at a time, stored it as true.
 	leftovers bool
 }
-
-// tombstoneTag begins a tombstone's record. No fact is of this kind.
-const tombstoneTag = 0xff
 
 // codeTombstone handles the part of the record that is the same on every replica. The tag
 // comes before it, and leftovers, as a bool, after it.
@@ -94,25 +90,12 @@ func (t *Task) Purging() bool { return t.Shrunk() && t.tomb.leftovers }
 // saveTombstone deletes all at once. A follower saves only after it applies an entry, so it could
 // be left with the rest for ever.
 func (t archivist) saveTombstone(w Writer) {
-	w.Erase(t.familyKey(0), t.familyKey(0xff))
+	w.Erase(t.key.FamilyKey(0), t.key.FamilyKey(0xff))
 	t.tomb.leftovers = false
-	c := codec{Buf: []byte{tombstoneTag}}
+	c := codec{Buf: []byte{taskstore.TombstoneTag}}
 	t.codeTombstone(&c)
 	c.Bool(&t.tomb.leftovers)
-	w.Put(t.numberedKey(familyChunk, 0), c.Buf)
-}
-
-// The store lists the tasks that will need an upkeep command, so that none of them
-// has to stay in memory:
-//
-//	'u' | Unix ms from which on: 8 bytes, big-endian | namespace: text | name: text  ->  empty
-const upkeepPrefix = 'u'
-
-func upkeepKey(ms int64, task Key) []byte {
-	c := codec{Buf: binary.BigEndian.AppendUint64([]byte{upkeepPrefix}, uint64(ms))}
-	c.Alias(&task.Namespace)
-	c.Alias(&task.Name)
-	return c.Buf
+	w.Put(taskstore.ChunkKey(t.key, 0), c.Buf)
 }
 
 // nextUpkeepMs is 0 if the task needs none.
@@ -132,46 +115,12 @@ func (t archivist) saveUpkeep(w Writer) {
 		return
 	}
 	if t.upkeepMs != 0 {
-		w.Delete(upkeepKey(t.upkeepMs, t.key))
+		w.Delete(taskstore.UpkeepKey(t.upkeepMs, t.key))
 	}
 	t.upkeepMs = next
 	if next != 0 {
-		w.Put(upkeepKey(next, t.key), nil)
+		w.Put(taskstore.UpkeepKey(next, t.key), nil)
 	}
-}
-
-// DueForUpkeep returns up to limit tasks that, as last saved, need an upkeep command by
-// unixMs. It starts at cursor, which is nil at first. next is nil after the last of them.
-func DueForUpkeep(store Store, unixMs int64, cursor []byte, limit int) (tasks []Key, next []byte) {
-	next = ScanUpkeep(store, unixMs, cursor, func(_ int64, task Key) (taken bool) {
-		if taken = len(tasks) < limit; taken {
-			tasks = append(tasks, task)
-		}
-		return taken
-	})
-	return tasks, next
-}
-
-// ScanUpkeep offers those tasks with the times under which they are listed. It returns the cursor of the first that is not taken.
-func ScanUpkeep(store Store, unixMs int64, cursor []byte, take func(listedMs int64, task Key) bool) (next []byte) {
-	if cursor == nil {
-		cursor = []byte{upkeepPrefix}
-	}
-	end := upkeepKey(max(unixMs, 1)+1, Key{})
-	if bytes.Compare(cursor, end) >= 0 { // The clock went back.
-		return nil
-	}
-	store.Scan(cursor, end, func(key, _ []byte) bool {
-		var task Key
-		c := history.Decoder(key[1+8:])
-		c.Text(&task.Namespace)
-		c.Text(&task.Name)
-		if !take(int64(binary.BigEndian.Uint64(key[1:])), task) {
-			next = bytes.Clone(key)
-		}
-		return next == nil
-	})
-	return next
 }
 
 // PutOff returns the time under which the task is listed for its retention or its deadline, and for how much longer

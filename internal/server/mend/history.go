@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -35,7 +35,7 @@ type history struct {
 }
 
 func (h *history) add(source Source, found *wire.HistoryPiece, recent bool, mostBytes int) {
-	if found.Offset == 0 && ledger.IsTombstone(found.Facts) {
+	if found.Offset == 0 && taskstore.IsTombstone(found.Facts) {
 		h.tombstone = found.Facts
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"bytes"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -27,7 +28,7 @@ func Widen(ranges []storage.KeyRange) []storage.KeyRange {
 
 // startOfTask moves a bound that lies among a task's keys to just before them.
 func startOfTask(bound []byte) []byte {
-	task, within := ledger.TaskAround(bound)
+	task, within := taskstore.TaskAround(bound)
 	if !within {
 		return bound
 	}
@@ -36,7 +37,7 @@ func startOfTask(bound []byte) []byte {
 
 // endOfTask moves a bound that lies among a task's keys to just after them.
 func endOfTask(bound []byte) []byte {
-	task, within := ledger.TaskAround(bound)
+	task, within := taskstore.TaskAround(bound)
 	if !within || bytes.Equal(bound, keysOf(task).Lo) {
 		return bound
 	}
@@ -44,7 +45,7 @@ func endOfTask(bound []byte) []byte {
 }
 
 func keysOf(task ledger.Key) storage.KeyRange {
-	lo, hi := ledger.TaskBounds(task)
+	lo, hi := taskstore.TaskBounds(task)
 	return storage.KeyRange{Lo: lo, Hi: hi}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -60,7 +61,7 @@ func (l *LargeTask) Keys() storage.KeyRange { return keysOf(l.task) }
 func (l *LargeTask) Done() bool { return len(l.parts) == 0 }
 
 func (l *LargeTask) chunks(from, to uint64) storage.KeyRange {
-	return storage.KeyRange{Lo: ledger.ChunkKey(l.task, from), Hi: ledger.ChunkKey(l.task, to)}
+	return storage.KeyRange{Lo: taskstore.ChunkKey(l.task, from), Hi: taskstore.ChunkKey(l.task, to)}
 }
 
 // Next says which store to read, and where.
@@ -76,7 +77,7 @@ func (l *LargeTask) Next() (Source, []storage.KeyRange) {
 func (l *LargeTask) take(page *wire.Salvage) (parts []part) {
 	found := map[uint64][]byte{}
 	for _, p := range page.Pieces {
-		if !ledger.IsTombstone(p.Facts) {
+		if !taskstore.IsTombstone(p.Facts) {
 			found[p.Offset] = p.Facts
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/mend"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/storage/memdisk"
@@ -116,7 +117,7 @@ func (r replica) mendUntil(t *testing.T, pageBytes int, givesUp func() bool, pee
 func (r replica) readable(t *testing.T, tasks map[ledger.Key][]byte) (count int) {
 	t.Helper()
 	for key, want := range tasks {
-		lo, hi := ledger.TaskBounds(key)
+		lo, hi := taskstore.TaskBounds(key)
 		if !r.Whole(storage.KeyRange{Lo: lo, Hi: hi}) {
 			continue
 		}
@@ -198,7 +199,7 @@ func TestAHalfMendedTaskShowsNoFalseEnd(t *testing.T) {
 	}
 	r := newReplica(t, rng, beginnings, mark)
 	for key := range tasks {
-		must(t, r.MarkHole(storage.OneKey(ledger.ChunkKey(key, 0))))
+		must(t, r.MarkHole(storage.OneKey(taskstore.ChunkKey(key, 0))))
 	}
 	r.mendUntil(t, 1, func() bool {
 		looks++

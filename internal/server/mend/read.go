@@ -6,6 +6,7 @@ import (
 
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -29,7 +30,7 @@ func Read(state *storage.GroupState, request *wire.SalvageRequest, maxBytes int)
 	page.Migrated, page.MigrationLoss, page.Readable = page.Readable, note, ToWire(view.Readable(fromWire(page.Readable)))
 	loss := format1.DecodeLoss(note)
 	for _, piece := range page.Pieces {
-		following := storage.OneKey(ledger.ChunkKey(taskOf(piece), endOf(piece)))
+		following := storage.OneKey(taskstore.ChunkKey(taskOf(piece), endOf(piece)))
 		if loss.Touches(taskOf(piece)) && len(view.Readable([]storage.KeyRange{following})) == 0 {
 			piece.Last = false
 		}
@@ -66,12 +67,12 @@ func readPage(view *storage.Export, request *wire.SalvageRequest, maxBytes int) 
 
 // addRecord leaves out the records of a task that follow from its history.
 func addRecord(page *wire.Salvage, key, value []byte) {
-	task, ofTask := ledger.TaskAround(key)
+	task, ofTask := taskstore.TaskAround(key)
 	if !ofTask {
 		page.Records = append(page.Records, &wire.Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 		return
 	}
-	offset, ofHistory := ledger.ChunkOffset(task, key)
+	offset, ofHistory := taskstore.ChunkOffset(task, key)
 	if ofHistory {
 		piece := &wire.HistoryPiece{Namespace: task.Namespace, Task: task.Name, Offset: offset, Facts: bytes.Clone(value)}
 		page.Pieces = append(page.Pieces, piece)
@@ -86,7 +87,7 @@ func markLastPieces(view *storage.Export, pieces []*wire.HistoryPiece) error {
 		if continued {
 			continue
 		}
-		following, err := view.Get(ledger.ChunkKey(taskOf(piece), endOf(piece)))
+		following, err := view.Get(taskstore.ChunkKey(taskOf(piece), endOf(piece)))
 		if errors.Is(err, storage.ErrHole) {
 			continue
 		}

@@ -156,7 +156,7 @@ func (d *accountDesk) read(q *call.Request) *wire.Reply {
 			return &wire.Reply{Review: &wire.ReviewReply{Slots: slots}}
 		}
 		return &wire.Reply{Result: wire.Errorf(connect.CodeUnavailable, "slots are counted again after a restore, once every partition has been released")}
-	case !q.Task.IsAccount():
+	case !ledger.IsAccount(q.Task):
 		return nil
 	default:
 		account := d.Account(c.Namespace, q.Task.Name, cmp.Or(r.GetAccount().GetAtMs(), d.UnixMs()))

@@ -10,6 +10,7 @@ import (
 	"intentledger/internal/common/release"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/replica"
 )
 
@@ -56,7 +57,7 @@ func readTaskPage(store ledger.Store, request *v1.ReadTasksRequest, maxBytes int
 		confirmedByLastPage := at.Offset > 0 && at.Offset >= p.has.GetLength()
 		p.unconfirmed = p.unconfirmed && !confirmedByLastPage
 	}
-	ledger.ScanHistories(store, from, request.From.GetOffset(), func(task ledger.Key, at uint64, chunk []byte) bool {
+	taskstore.ScanHistories(store, from, request.From.GetOffset(), func(task ledger.Key, at uint64, chunk []byte) bool {
 		p.err = p.visit(task, at, chunk)
 		return p.err == nil && p.next == nil
 	})
@@ -87,7 +88,7 @@ func (p *taskPage) visit(task ledger.Key, at uint64, chunk []byte) error {
 		}
 	}
 	p.budget -= chunkCostBytes + len(chunk)
-	if ledger.IsTombstone(chunk) {
+	if taskstore.IsTombstone(chunk) {
 		p.unconfirmed = false
 		if !p.has.GetTombstone() {
 			p.take(0, chunk)
@@ -116,7 +117,7 @@ func (p *taskPage) begin(task ledger.Key) error {
 
 // checkNonePassed fails if the backup's next task should have come before this one.
 func (p *taskPage) checkNonePassed(task ledger.Key) error {
-	if len(p.copied) > 0 && ledger.CompareTasks(copiedKey(p.copied[0]), task) < 0 {
+	if len(p.copied) > 0 && taskstore.CompareTasks(copiedKey(p.copied[0]), task) < 0 {
 		return lacks(p.copied[0])
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/replica"
 )
 
@@ -49,8 +50,8 @@ const tombstoneRecord = "\xffgone"
 // stored lays histories out as one replica might: in chunks of any size, among other records.
 func (h histories) stored(rng *rand.Rand) mapStore {
 	s := mapStore{"hold": "x", "l": ""}
-	for _, task := range slices.SortedFunc(maps.Keys(h), ledger.CompareTasks) {
-		prefix, history := string(ledger.TaskPrefix(task)), h[task]
+	for _, task := range slices.SortedFunc(maps.Keys(h), taskstore.CompareTasks) {
+		prefix, history := string(taskstore.TaskPrefix(task)), h[task]
 		chunk := func(at int) string { return prefix + "h" + string(binary.BigEndian.AppendUint64(nil, uint64(at))) }
 		if rng.IntN(2) == 0 {
 			s[prefix+"c1"], s[prefix+"e1"], s[prefix+"z"] = "claim", "effects", "summary"
@@ -70,7 +71,7 @@ func (h histories) stored(rng *rand.Rand) mapStore {
 // update brings a copy up to date, from another replica for each page. It returns the bytes sent.
 func (h histories) update(from histories, rng *rand.Rand) (sent int, err error) {
 	var copied []*v1.CopiedTask
-	for _, task := range slices.SortedFunc(maps.Keys(h), ledger.CompareTasks) {
+	for _, task := range slices.SortedFunc(maps.Keys(h), taskstore.CompareTasks) {
 		checked := rng.IntN(len(h[task]))
 		copied = append(copied, &v1.CopiedTask{
 			Namespace: task.Namespace, Task: task.Name, Tombstone: h[task] == tombstoneRecord,
@@ -87,7 +88,7 @@ func (h histories) update(from histories, rng *rand.Rand) (sent int, err error) 
 		}
 		for _, c := range entry.Changes {
 			task := ledger.Key{Namespace: c.Namespace, Name: c.Task}
-			if !ledger.IsTombstone(c.Facts) && c.Offset != uint64(len(h[task])) {
+			if !taskstore.IsTombstone(c.Facts) && c.Offset != uint64(len(h[task])) {
 				return sent, fmt.Errorf("%v goes on at %d, not at %d", task, c.Offset, len(h[task]))
 			}
 			h[task], sent = h[task][:c.Offset]+string(c.Facts), sent+len(c.Facts)
@@ -97,7 +98,7 @@ func (h histories) update(from histories, rng *rand.Rand) (sent int, err error) 
 		}
 		request.From = page.Next
 		for _, c := range request.Copied {
-			if ledger.CompareTasks(copiedKey(c), ledger.Key{Namespace: page.Next.Namespace, Name: page.Next.Task}) < 0 {
+			if taskstore.CompareTasks(copiedKey(c), ledger.Key{Namespace: page.Next.Namespace, Name: page.Next.Task}) < 0 {
 				copied = copied[1:]
 			}
 		}

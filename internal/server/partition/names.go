@@ -11,6 +11,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/search"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
@@ -60,7 +61,7 @@ func newNameSearch(namespace string, query *wire.NameQuery) *nameSearch {
 }
 
 func (s *nameSearch) matches(task ledger.Key) bool {
-	isVisible := s.query.EveryNamespace && !task.IsAccount() || task.Namespace == s.namespace
+	isVisible := s.query.EveryNamespace && !ledger.IsAccount(task) || task.Namespace == s.namespace
 	if !isVisible || s.query.OnlyUncomposed && ledger.ReserveComposedName(task) == nil || !strings.HasPrefix(task.Name, s.query.Prefix) {
 		return false
 	}
@@ -72,7 +73,7 @@ func (s *nameSearch) consider(task ledger.Key) {
 	if !s.matches(task) {
 		return
 	}
-	offset := ledger.RoutingHash(task.Name) - s.query.FirstHash
+	offset := taskstore.RoutingHash(task.Name) - s.query.FirstHash
 	if offset < s.query.From.GetOffset() || s.isBeyondPage(offset) {
 		return
 	}
@@ -101,15 +102,15 @@ func (s *nameSearch) readStored(scanKeys func(lo, hi []byte, visit func(key []by
 	start := first + min(s.query.From.GetOffset(), math.MaxUint64-first)
 	var last ledger.Key
 	keys, lastOffset := 0, uint64(0)
-	scanKeys(ledger.FirstKeyOf(start), []byte{ledger.TaskTag + 1}, func(key []byte) bool {
-		offset := ledger.RoutingHashOf(key) - first
+	scanKeys(taskstore.FirstKeyOf(start), []byte{taskstore.TaskTag + 1}, func(key []byte) bool {
+		offset := taskstore.RoutingHashOf(key) - first
 		keys++
 		// A page ends between two hashes, since the tasks of one hash are not stored in the order of places.
 		if keys > mostKeys && offset != lastOffset {
 			s.page.EndBy(&wire.NamePlace{Offset: offset})
 			return false
 		}
-		if task, isTask := ledger.ParseTaskKey(key); isTask && task != last {
+		if task, isTask := taskstore.ParseTaskKey(key); isTask && task != last {
 			s.consider(task)
 			last = task
 		}

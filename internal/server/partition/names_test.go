@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -20,7 +21,7 @@ func TestASearchFindsEachTaskOnceWhateverItsPagesAre(t *testing.T) {
 		for _, namespace := range []string{"zz", "acme", "b"} {
 			task := ledger.Key{Namespace: namespace, Name: fmt.Sprint([]string{"Trip-", "order-"}[i%2], i)}
 			for record := range byte(i % 5) {
-				stored = append(stored, append(ledger.TaskPrefix(task), record))
+				stored = append(stored, append(taskstore.TaskPrefix(task), record))
 			}
 			if i%5 < 2 {
 				unsaved = append(unsaved, task)

@@ -6,6 +6,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/replica"
 )
 
@@ -13,7 +14,7 @@ func named(task string) ledger.Key { return ledger.Key{Namespace: namespace, Nam
 
 // chunks counts how often a task has been written.
 func (m *member) chunks(task string) (n int) {
-	lo, hi := ledger.TaskBounds(named(task))
+	lo, hi := taskstore.TaskBounds(named(task))
 	m.disk.State.Group(1).Scan(lo, hi, func(_, _ []byte) bool {
 		n++
 		return true
@@ -147,7 +148,7 @@ func TestAFollowerWhoseStoreShowsEntriesThatWereGivenUpIsRebuilt(t *testing.T) {
 func (m *member) forgetIdleTask() {
 	state, origin := m.disk.State.Group(1), replica.FirstMark(placement)
 	batch, mark := state.NewBatch(), state.Mark()
-	batch.Delete(ledger.ChunkKey(named("idle"), 0))
+	batch.Delete(taskstore.ChunkKey(named("idle"), 0))
 	mark.Config = origin.Config
 	must(m.t, state.Write(batch, mark))
 }

@@ -9,7 +9,7 @@ import (
 	"intentledger/internal/server/accounts"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/feed"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -66,7 +66,7 @@ func (p *Partition) loadProviders() {
 		return true
 	})
 	p.unsavedProviders = nil
-	p.tasks.Env.Store.(ledger.KeyedStore).ScanKeys([]byte{ledger.TaskTag}, []byte{ledger.TaskTag + 1}, func([]byte) bool {
+	p.tasks.Env.Store.(taskstore.KeyedStore).ScanKeys([]byte{taskstore.TaskTag}, []byte{taskstore.TaskTag + 1}, func([]byte) bool {
 		p.feeds.NoteFacts()
 		return false
 	})

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -48,7 +49,7 @@ func (p *Partition) restoreFacts(j *judgement, c *wire.RestoredFacts) error {
 	switch {
 	case e.Task.Shrunk():
 		return nil
-	case ledger.IsTombstone(facts):
+	case taskstore.IsTombstone(facts):
 		from = end
 	case !e.Task.Agrees(from, facts):
 		return fmt.Errorf("task %q has another history at offset %d", c.Task, from)

@@ -12,6 +12,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/tally"
 	"intentledger/internal/server/wire"
 )
@@ -168,7 +169,7 @@ func (s *stuck) add(now time.Duration, t *ledger.Task, view ledger.ClaimView, on
 		task: t.Key().Clone(), token: strings.Clone(view.Token), provider: strings.Clone(view.Provider),
 		sinceMs: s.sinceMs(view), state: view.State, onlyPending: onlyPending,
 	}
-	c.taskHash, c.learntAt = ledger.RoutingHash(t.Key().Name), now-time.Duration(view.WaitedMs)*time.Millisecond
+	c.taskHash, c.learntAt = taskstore.RoutingHash(t.Key().Name), now-time.Duration(view.WaitedMs)*time.Millisecond
 	s.count(c, +1)
 	s.claims[claimKey{c.task, c.token}] = c
 	for _, name := range c.listNames() {

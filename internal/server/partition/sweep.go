@@ -8,6 +8,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/pace"
 	"intentledger/internal/server/retention"
 	"intentledger/internal/server/wire"
@@ -59,8 +60,8 @@ func (l *leadership) sweepClosed(now time.Duration) {
 	}
 	l.sweep.out, l.sweep.beganAt = 1, now
 	l.replica.Fetch(func() {
-		listed, _ = ledger.DueForUpkeep(store, math.MaxInt64-1, cursor, 1)
-		cursor = ledger.ScanUpkeep(store, unixMs, cursor, func(listedMs int64, task ledger.Key) bool {
+		listed, _ = taskstore.DueForUpkeep(store, math.MaxInt64-1, cursor, 1)
+		cursor = taskstore.ScanUpkeep(store, unixMs, cursor, func(listedMs int64, task ledger.Key) bool {
 			if len(due) == sweepPage || met == countPage {
 				return false
 			}
@@ -71,7 +72,7 @@ func (l *leadership) sweepClosed(now time.Duration) {
 		})
 		if counts && cursor != nil {
 			var ahead []ledger.Key
-			ahead, counter = ledger.DueForUpkeep(store, unixMs, counter, countPage)
+			ahead, counter = taskstore.DueForUpkeep(store, unixMs, counter, countPage)
 			counted = len(ahead)
 		}
 	}, func() {

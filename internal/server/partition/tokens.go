@@ -6,6 +6,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 // granted before it is reported, so its task is among the unsaved ones then, or else in the store.
 type tokenSearch struct {
 	request *call.Request
-	route   ledger.Route
+	route   taskstore.Route
 	tasks   []ledger.Key // on the route
 }
 
@@ -30,7 +31,7 @@ func (p *Partition) proposeReport(q *call.Request, report *v1.ReportRequest) {
 		p.proposeAs(call.Ongoing, q)
 		return
 	}
-	route, _ := ledger.RouteOfToken(report.Token)
+	route, _ := taskstore.RouteOfToken(report.Token)
 	p.lead.searches.waiting = append(p.lead.searches.waiting, &tokenSearch{q, route, p.tasks.UnsavedOn(route)})
 	p.lead.searchForTokens()
 }
@@ -46,7 +47,7 @@ func (l *leadership) searchForTokens() {
 	s.waiting, s.out = s.waiting[size:], true
 	l.replica.Fetch(func() {
 		for _, search := range batch {
-			search.tasks = append(ledger.TasksOn(store, search.route), search.tasks...)
+			search.tasks = append(taskstore.TasksOn(store, search.route), search.tasks...)
 		}
 	}, func() {
 		s.out = false
@@ -99,8 +100,8 @@ func (p *Partition) withTask(command *wire.Command, guess ledger.Key) *wire.Comm
 
 // findByToken searches the tasks on a token's route. It returns nil if none has the token.
 func (p *Partition) findByToken(namespace string, query *wire.TokenQuery) (claim *v1.Claim, foundIn string) {
-	route, _ := ledger.RouteOfToken(query.Token)
-	for _, task := range slices.Concat(p.tasks.UnsavedOn(route), ledger.TasksOn(p.tasks.Env.Store, route)) {
+	route, _ := taskstore.RouteOfToken(query.Token)
+	for _, task := range slices.Concat(p.tasks.UnsavedOn(route), taskstore.TasksOn(p.tasks.Env.Store, route)) {
 		if task.Namespace != namespace && !query.EveryNamespace {
 			continue
 		}

@@ -14,6 +14,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/clock"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -81,7 +82,7 @@ func Walk(store *storage.GroupState, cursor []byte, periods Periods, periodMs ui
 			return Step{}, readErr
 		}
 		err = storage.EachChunk(page.Records, func(key, chunk []byte) error {
-			if ledger.IsTombstone(chunk) {
+			if taskstore.IsTombstone(chunk) {
 				return nil
 			}
 			if storage.ChunkOffset(key) == 0 {
@@ -98,7 +99,7 @@ func Walk(store *storage.GroupState, cursor []byte, periods Periods, periodMs ui
 			} else if step.Waits || toTheEnd {
 				return nil
 			}
-			task, _ := ledger.ParseTaskKey(key)
+			task, _ := taskstore.ParseTaskKey(key)
 			if retention := periods.Of(task.Namespace); retention.GetPeriodMs() == periodMs && !examined[task] {
 				examined[task] = true
 				if idle := ledger.ExamineIdle(store, task, retention, seen).Command; idle != nil {
@@ -119,13 +120,13 @@ func Preview(store *storage.GroupState, namespace string, r *v1.PreviewRetention
 	page, keys := &v1.PreviewRetentionResponse{UnknownSpans: map[string]uint64{}}, 0
 	var tasks []ledger.Key
 	var lastHash uint64 = math.MaxUint64
-	store.ScanKeys(ledger.FirstKeyOf(r.FromHash), []byte{ledger.TaskTag + 1}, func(key []byte) bool {
-		hash := ledger.RoutingHashOf(key)
+	store.ScanKeys(taskstore.FirstKeyOf(r.FromHash), []byte{taskstore.TaskTag + 1}, func(key []byte) bool {
+		hash := taskstore.RoutingHashOf(key)
 		if keys++; hash > lastHash && (keys > previewKeys || len(tasks) >= previewTasks) {
 			page.NextHash = hash
 			return false
 		}
-		if task, _ := ledger.ParseTaskKey(key); task.Namespace == namespace && (len(tasks) == 0 || task != tasks[len(tasks)-1]) {
+		if task, _ := taskstore.ParseTaskKey(key); task.Namespace == namespace && (len(tasks) == 0 || task != tasks[len(tasks)-1]) {
 			tasks = append(tasks, task)
 		}
 		lastHash = hash

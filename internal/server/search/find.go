@@ -6,6 +6,7 @@ import (
 
 	"intentledger/internal/server/feed"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -22,11 +23,11 @@ type Search struct {
 const candidatesPerPage = 32
 
 // Run fills the page, and moves its place on.
-func (s Search) Run(store ledger.KeyedStore, tuning *ledger.Tuning, page *wire.SurveyPage) {
+func (s Search) Run(store taskstore.KeyedStore, tuning *ledger.Tuning, page *wire.SurveyPage) {
 	at := page.Place.Replay
 	tasks, next, narrowed := s.lookUp(store, at.Key)
 	if !narrowed {
-		tasks, next = ledger.TasksFrom(store, s.Namespace, at.Key)
+		tasks, next = taskstore.TasksFrom(store, s.Namespace, at.Key)
 	}
 	page.Place.Replay = feed.Walk(store, tuning, at, tasks, next, func(task *ledger.Task, from uint64, size int) uint64 {
 		found := map[uint64]bool{}
@@ -43,7 +44,7 @@ func (s Search) Run(store ledger.KeyedStore, tuning *ledger.Tuning, page *wire.S
 	page.Place.Done = page.Place.Replay == nil
 }
 
-// lookUp is ledger.TasksFrom for the tasks that the index names.
+// lookUp is taskstore.TasksFrom for the tasks that the index names.
 func (s Search) lookUp(store ledger.Store, from []byte) (tasks []ledger.Key, next []byte, narrowed bool) {
 	if !s.Indexed {
 		return nil, nil, false
@@ -59,15 +60,15 @@ func (s Search) lookUp(store ledger.Store, from []byte) (tasks []ledger.Key, nex
 		return nil, nil, false
 	}
 	for _, hash := range slices.Compact(slices.Sorted(slices.Values(append(byWords, byReceipt...)))) {
-		first := ledger.FirstKeyOf(hash)
+		first := taskstore.FirstKeyOf(hash)
 		if bytes.Compare(first, from) < 0 && !bytes.HasPrefix(from, first) {
 			continue
 		}
 		if len(tasks) >= candidatesPerPage {
 			return tasks, first, true
 		}
-		for _, task := range ledger.TasksOn(store, ledger.RouteOfHash(hash)) {
-			if task.Namespace == s.Namespace && ledger.RoutingHash(task.Name) == hash && bytes.Compare(ledger.TaskPrefix(task), from) >= 0 {
+		for _, task := range taskstore.TasksOn(store, taskstore.RouteOfHash(hash)) {
+			if task.Namespace == s.Namespace && taskstore.RoutingHash(task.Name) == hash && bytes.Compare(taskstore.TaskPrefix(task), from) >= 0 {
 				tasks = append(tasks, task)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"intentledger/internal/server/feed"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -70,13 +71,13 @@ func (x Indexer) Mentioned(task ledger.Key, m ledger.Mention) {
 func (x Indexer) Erased(task ledger.Key) {
 	if f := x.Feeds.Index(task.Namespace); f != nil {
 		batch := x.Feeds.Gather(f)
-		*batch = posting{erasedTerm, ledger.RoutingHash(task.Name)}.appendTo(*batch)
+		*batch = posting{erasedTerm, taskstore.RoutingHash(task.Name)}.appendTo(*batch)
 		f.NoteErasure()
 	}
 }
 
 func appendPostings(batch []byte, task ledger.Key, m ledger.Mention) []byte {
-	hash := ledger.RoutingHash(task.Name)
+	hash := taskstore.RoutingHash(task.Name)
 	for word := range words(m.Subject) {
 		batch = posting{termOf(word), hash}.appendTo(batch)
 	}

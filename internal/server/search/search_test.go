@@ -10,6 +10,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/feed"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -137,7 +138,7 @@ func (l *leader) search(text string, indexed bool) (tasks []string, pages int) {
 
 func (l *leader) indexNames(task ledger.Key) (named bool) {
 	l.Scan([]byte("f"), []byte("g"), func(_, value []byte) bool {
-		named = bytes.Contains(value, binary.BigEndian.AppendUint64(nil, ledger.RoutingHash(task.Name)))
+		named = bytes.Contains(value, binary.BigEndian.AppendUint64(nil, taskstore.RoutingHash(task.Name)))
 		return !named
 	})
 	return named
@@ -271,7 +272,7 @@ func TestAPlaceBeyondAStoredTaskCountsNoEntryAgain(t *testing.T) {
 	l.bookWith(0, "Ann", []byte("{}"), "r1")
 	end := ledger.Open(&ledger.Env{Store: l}, trip(0)).End()
 	for offset, counts := range map[uint64]bool{0: true, end: false, end + 100: false} {
-		page := &wire.SurveyPage{Place: &wire.FeedPlace{Replay: &wire.ReplayPlace{Key: ledger.TaskPrefix(trip(0)), Offset: offset}}}
+		page := &wire.SurveyPage{Place: &wire.FeedPlace{Replay: &wire.ReplayPlace{Key: taskstore.TaskPrefix(trip(0)), Offset: offset}}}
 		AddUpTasks(l, nil, namespace, &v1.ListSpendingRequest{}, 0, page)
 		if !page.Place.Done || len(page.Totals) > 0 != counts {
 			t.Errorf("from %d of %d bytes, the totals are %v and the place is %v", offset, end, page.Totals, page.Place)

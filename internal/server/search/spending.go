@@ -4,6 +4,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/feed"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -12,9 +13,9 @@ const batchBytesPerPage, batchBytesWithEntries = 2 << 20, 128 << 10
 
 // AddUpTasks fills a page from the stored tasks, which must show the log up to its place's index.
 // Times up to doubtfulMs may be out of order, since a clock was set back from there.
-func AddUpTasks(store ledger.KeyedStore, tuning *ledger.Tuning, namespace string, r *v1.ListSpendingRequest, doubtfulMs int64, page *wire.SurveyPage) {
+func AddUpTasks(store taskstore.KeyedStore, tuning *ledger.Tuning, namespace string, r *v1.ListSpendingRequest, doubtfulMs int64, page *wire.SurveyPage) {
 	var batch []byte
-	tasks, next := ledger.TasksFrom(store, namespace, page.Place.Replay.Key)
+	tasks, next := taskstore.TasksFrom(store, namespace, page.Place.Replay.Key)
 	page.Place.Replay = feed.Walk(store, tuning, page.Place.Replay, tasks, next, func(task *ledger.Task, from uint64, size int) (end uint64) {
 		if !task.Shrunk() {
 			batch, end = task.ReplayFeed(batch, from, size)

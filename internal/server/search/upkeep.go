@@ -7,6 +7,7 @@ import (
 
 	"intentledger/internal/server/feed"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 // A Step returns the command that carries it out.
-type Step func(store ledger.KeyedStore, tuning *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange
+type Step func(store taskstore.KeyedStore, tuning *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange
 
 // NextStep is nil if an index needs none. mayPurge lets erasures gather, since a purge reads all the runs.
 func NextStep(f *feed.Feed, env *ledger.Env, mayPurge bool) Step {
@@ -51,17 +52,17 @@ func stepFrom(stored *wire.FeedHead) *wire.FeedChange {
 }
 
 // readAgain has every task read by the present rules. The old postings stay, and cost at most a needless read.
-func readAgain(_ ledger.KeyedStore, _ *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange {
+func readAgain(_ taskstore.KeyedStore, _ *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange {
 	step := stepFrom(stored)
 	step.Head.Index.Rules, step.Head.Index.Unread = Rules, &wire.ReplayPlace{}
 	return step
 }
 
 // readTasks takes in the tasks from before the index.
-func readTasks(store ledger.KeyedStore, tuning *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange {
+func readTasks(store taskstore.KeyedStore, tuning *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange {
 	step := stepFrom(stored)
 	at := step.Head.Index.Unread
-	tasks, next := ledger.TasksFrom(store, wire.IndexedNamespace(stored.Namespace), at.Key)
+	tasks, next := taskstore.TasksFrom(store, wire.IndexedNamespace(stored.Namespace), at.Key)
 	step.Head.Index.Unread = feed.Walk(store, tuning, at, tasks, next, func(task *ledger.Task, from uint64, size int) uint64 {
 		return task.Mentions(from, size, func(_ uint64, m ledger.Mention) {
 			step.Batch = appendPostings(step.Batch, task.Key(), m)
@@ -70,7 +71,7 @@ func readTasks(store ledger.KeyedStore, tuning *ledger.Tuning, stored *wire.Feed
 	return step
 }
 
-func sortBatches(store ledger.KeyedStore, _ *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange {
+func sortBatches(store taskstore.KeyedStore, _ *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange {
 	step := stepFrom(stored)
 	var all []posting
 	feed.ScanBatches(store, stored, func(number uint64, batch []byte) bool {
@@ -102,7 +103,7 @@ func sortBatches(store ledger.KeyedStore, _ *ledger.Tuning, stored *wire.FeedHea
 
 // purge takes erased tasks out of some runs. A run's number is that of its last batch, so the erasures up to Purging
 // follow all their tasks' postings. The last step reaches the erasures' own bucket, and so takes those out too.
-func purge(store ledger.KeyedStore, _ *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange {
+func purge(store taskstore.KeyedStore, _ *ledger.Tuning, stored *wire.FeedHead) *wire.FeedChange {
 	step, name := stepFrom(stored), stored.Namespace
 	state, erased, read, written := step.Head.Index, map[uint64]bool{}, 0, 0
 	if state.PurgeAt == nil {

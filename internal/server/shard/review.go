@@ -7,7 +7,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -113,7 +113,7 @@ func mergeWaiting(pages []*wire.WaitingPage, limit int) *wire.WaitingPage {
 	slices.SortFunc(merged.Waiters, func(a, b *wire.Waiter) int {
 		x, y := a.Claim.Claim, b.Claim.Claim
 		return cmp.Or(cmp.Compare(a.Claim.SinceMs, b.Claim.SinceMs), cmp.Compare(x.Token, y.Token),
-			cmp.Compare(ledger.RoutingHash(x.Task), ledger.RoutingHash(y.Task)))
+			cmp.Compare(taskstore.RoutingHash(x.Task), taskstore.RoutingHash(y.Task)))
 	})
 	if i := slices.IndexFunc(merged.Waiters, func(w *wire.Waiter) bool { return ends[w] }); i >= 0 {
 		limit = min(limit, i+1)

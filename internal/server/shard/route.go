@@ -8,6 +8,7 @@ import (
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -46,10 +47,10 @@ func someGroupOf(dir *directory.Map, q *call.Request) uint32 {
 	case op.GetPollChores() != nil:
 		return dir.Partition(op.GetPollChores().Provider)
 	case op.GetReport() != nil && op.Task() == "":
-		route, _ := ledger.RouteOfToken(op.GetReport().Token)
+		route, _ := taskstore.RouteOfToken(op.GetReport().Token)
 		return dir.PartitionAt(route.FirstHash())
 	case c.GetReview().GetFind() != nil:
-		route, _ := ledger.RouteOfToken(c.GetReview().GetFind().Token)
+		route, _ := taskstore.RouteOfToken(c.GetReview().GetFind().Token)
 		return dir.PartitionAt(route.FirstHash())
 	}
 	return dir.PartitionAt(q.Hash)

@@ -3,14 +3,14 @@ package shard
 import (
 	"connectrpc.com/connect/v2"
 
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
 // dispatchByToken takes a call that names no task to the partition that its token leads to. A
 // route is a narrow range of hashes, which now and then has a boundary of partitions in it.
 func (s *Shard) dispatchByToken(c *Call, token string) {
-	route, _ := ledger.RouteOfToken(token)
+	route, _ := taskstore.RouteOfToken(token)
 	first, last := s.dir.PartitionAt(route.FirstHash()), s.dir.PartitionAt(route.LastHash())
 	if first == last {
 		s.dispatchTo(first, c)

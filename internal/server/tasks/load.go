@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // The store lists the live tasks under keys of their own, so that a replica can load them
@@ -114,7 +115,7 @@ func (c *Cache) listLive() {
 
 func (c *Cache) noteLive(liveKey []byte) {
 	key := parseLiveKey(liveKey)
-	c.unopened = append(c.unopened, liveTask{ledger.RoutingHash(key.Name), key})
+	c.unopened = append(c.unopened, liveTask{taskstore.RoutingHash(key.Name), key})
 }
 
 // offerLive has the tasks read in the store's order. Neighbours share their blocks, and the system reads ahead.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/pace"
 	"intentledger/internal/server/storage"
 )
@@ -48,7 +49,7 @@ type layer struct {
 
 func newNames() *names {
 	first := layer{make([]uint64, firstLayerWords), bitsPerName}
-	return &names{layers: []layer{first}, room: firstLayerWords * namesPerWord, unscanned: []byte{ledger.TaskTag}}
+	return &names{layers: []layer{first}, room: firstLayerWords * namesPerWord, unscanned: []byte{taskstore.TaskTag}}
 }
 
 // place mixes the hash again, since its top bits are the same throughout a partition.
@@ -100,7 +101,7 @@ func (n *names) grow(mostWords int) {
 func (c *Cache) AtHand(key ledger.Key) bool { return c.Has(key) || c.neverStored(key) }
 
 func (c *Cache) neverStored(key ledger.Key) bool {
-	return c.names != nil && c.names.unscanned == nil && !c.names.mayHave(ledger.RoutingHash(key.Name))
+	return c.names != nil && c.names.unscanned == nil && !c.names.mayHave(taskstore.RoutingHash(key.Name))
 }
 
 func (c *Cache) addName(hash uint64) {
@@ -153,14 +154,14 @@ func readNames(store *storage.GroupState, from []byte) (hashes []uint64, next []
 		}
 	}()
 	keys := 0
-	store.ScanKeys(from, []byte{ledger.TaskTag + 1}, func(key []byte) bool {
-		hash := ledger.RoutingHashOf(key)
+	store.ScanKeys(from, []byte{taskstore.TaskTag + 1}, func(key []byte) bool {
+		hash := taskstore.RoutingHashOf(key)
 		if len(hashes) == 0 || hashes[len(hashes)-1] != hash {
 			hashes = append(hashes, hash)
 		}
 		keys++
 		if keys >= scanPageKeys && hash < math.MaxUint64 {
-			next = ledger.FirstKeyOf(hash + 1) // The rest of this task's records are passed over.
+			next = taskstore.FirstKeyOf(hash + 1) // The rest of this task's records are passed over.
 		}
 		return next == nil
 	})

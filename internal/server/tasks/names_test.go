@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 )
 
@@ -64,17 +65,17 @@ func TestAFilterStaysWithinItsMemoryAndOfUse(t *testing.T) {
 	n, added := newNames(), 0
 	for _, c := range []struct{ bitsPerName, mostMistakes int }{{16, 30}, {8, 70}, {4, 220}} {
 		for ; added < mostBytes*8/c.bitsPerName; added++ {
-			n.add(ledger.RoutingHash(fmt.Sprint(added)), func() int { return mostBytes })
+			n.add(taskstore.RoutingHash(fmt.Sprint(added)), func() int { return mostBytes })
 		}
 		size, mistakes := 0, 0
 		for _, l := range n.layers {
 			size += 8 * len(l.words)
 		}
 		for i := range 1000 {
-			if !n.mayHave(ledger.RoutingHash(fmt.Sprint(i * added / 1000))) {
+			if !n.mayHave(taskstore.RoutingHash(fmt.Sprint(i * added / 1000))) {
 				t.Fatal("a name is missing")
 			}
-			if n.mayHave(ledger.RoutingHash(fmt.Sprint("new", i))) {
+			if n.mayHave(taskstore.RoutingHash(fmt.Sprint("new", i))) {
 				mistakes++
 			}
 		}
@@ -86,8 +87,8 @@ func TestAFilterStaysWithinItsMemoryAndOfUse(t *testing.T) {
 
 func TestTheStoreKnowsTheLedgersChunksAndTombstones(t *testing.T) {
 	task := numbered("trip", 1)
-	step := append(ledger.TaskPrefix(task), "sh12345678"...)
-	if !storage.IsChunk(ledger.ChunkKey(task, 7)) || storage.IsChunk(step) || !ledger.IsTombstone([]byte{storage.TombstoneTag}) {
+	step := append(taskstore.TaskPrefix(task), "sh12345678"...)
+	if !storage.IsChunk(taskstore.ChunkKey(task, 7)) || storage.IsChunk(step) || !taskstore.IsTombstone([]byte{storage.TombstoneTag}) {
 		t.Error("the two packages differ on how a task is stored")
 	}
 }

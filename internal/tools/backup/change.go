@@ -11,6 +11,7 @@ import (
 	"intentledger/internal/common/release"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // A change has the hash that orders it beside it.
@@ -30,7 +31,7 @@ func endOf(c facts.Change) uint64 { return c.Offset + uint64(len(c.Facts)) }
 
 // continues reports whether next has the facts that come right after last's.
 func continues(last, next facts.Change) bool {
-	return keyOf(last) == keyOf(next) && endOf(last) == next.Offset && !ledger.IsTombstone(last.Facts) && !ledger.IsTombstone(next.Facts)
+	return keyOf(last) == keyOf(next) && endOf(last) == next.Offset && !taskstore.IsTombstone(last.Facts) && !taskstore.IsTombstone(next.Facts)
 }
 
 // compareChanges orders tasks as a node stores them. A task's tombstone comes first, so that a
@@ -40,13 +41,13 @@ func compareChanges(a, b change) int {
 		return cmp.Compare(a.hash, b.hash)
 	}
 	if keyOf(a.Change) != keyOf(b.Change) {
-		return ledger.CompareTasks(keyOf(a.Change), keyOf(b.Change))
+		return taskstore.CompareTasks(keyOf(a.Change), keyOf(b.Change))
 	}
 	return cmp.Compare(rank(a.Change), rank(b.Change))
 }
 
 func rank(c facts.Change) uint64 {
-	if ledger.IsTombstone(c.Facts) {
+	if taskstore.IsTombstone(c.Facts) {
 		return 0
 	}
 	return 1 + c.Offset

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // From level 5, a file of facts lists the tasks whose payloads it holds, after its blocks. Each is the hash
@@ -79,7 +79,7 @@ func (f *Folder) holdsAny(file File, hashes []uint64) (holds bool, err error) {
 		return holds, err
 	}
 	err = f.eachIn([]File{file}, tasks, func(c change) error {
-		if !ledger.IsTombstone(c.Facts) {
+		if !taskstore.IsTombstone(c.Facts) {
 			look(c.hash)
 		}
 		return nil

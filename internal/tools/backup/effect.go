@@ -13,7 +13,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // Fields describe an effect to import. They are a file's columns, and the command's flags.
@@ -253,7 +253,7 @@ func parseNeeds(text string) (needs []*v1.Need, err error) {
 	}
 	for need := range strings.SplitSeq(text, " + ") {
 		need = strings.TrimSpace(need)
-		if _, isToken := ledger.RouteOfToken(need); isToken {
+		if _, isToken := taskstore.RouteOfToken(need); isToken {
 			needs = append(needs, &v1.Need{Token: need})
 			continue
 		}

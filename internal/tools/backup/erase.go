@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // A tombstone only hides its task's older changes from a reader. To remove them takes a look at
@@ -73,7 +73,7 @@ func (f *Folder) hiddenBy(ctx context.Context, hiding, files []File) (owed []boo
 		return cmp.Or(err, ctx.Err())
 	}
 	err = f.eachIn(hiding, allTasks, func(c change) error {
-		if ledger.IsTombstone(c.Facts) {
+		if taskstore.IsTombstone(c.Facts) {
 			tombstones = append(tombstones, c.hash)
 		}
 		if len(tombstones) == hashesAtOnce {
@@ -99,7 +99,7 @@ func (f *Folder) rewriteWithout(ctx context.Context, file File, hiding []File) (
 		if errors.Is(readErr, io.EOF) {
 			return true, nil
 		}
-		return ledger.IsTombstone(c.Facts) || keyOf(other.Change) != keyOf(c.Change) || !ledger.IsTombstone(other.Facts), readErr
+		return taskstore.IsTombstone(c.Facts) || keyOf(other.Change) != keyOf(c.Change) || !taskstore.IsTombstone(other.Facts), readErr
 	})
 }
 

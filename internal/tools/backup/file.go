@@ -10,7 +10,7 @@ import (
 
 	"intentledger/internal/common/release"
 	"intentledger/internal/server/facts"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // A file of facts holds changes in the order of compareChanges, and is never written to again:
@@ -53,7 +53,7 @@ type fileWriter struct {
 
 // add copies a change, which must not sort before the last.
 func (w *fileWriter) add(c facts.Change) error {
-	if ledger.IsTombstone(c.Facts) {
+	if taskstore.IsTombstone(c.Facts) {
 		w.listed.HidesNothing = false
 	} else {
 		w.contents.add(hashOf(c.Task))

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // A reader goes through several files at once, in the order of compareChanges. It returns each
@@ -126,7 +127,7 @@ func (r *reader) next() (change, error) {
 		switch {
 		case r.tombstone:
 			continue
-		case ledger.IsTombstone(c.Facts):
+		case taskstore.IsTombstone(c.Facts):
 			r.tombstone, c.Offset = true, 0
 			return c, nil
 		case endOf(c.Change) <= r.end:

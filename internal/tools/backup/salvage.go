@@ -17,6 +17,7 @@ import (
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	servernode "intentledger/internal/server/node"
 	"intentledger/internal/server/partition"
 	"intentledger/internal/server/storage"
@@ -163,7 +164,7 @@ func (from *source) close() {
 
 func (from *source) take(record storage.FoundRecord) error {
 	key := format1.NewKey(record.Key)
-	task, ofTask := ledger.TaskAround(key)
+	task, ofTask := taskstore.TaskAround(key)
 	if !ofTask {
 		from.noteTime(record)
 		from.member = max(from.member, servernode.MemberIn(key, record.Value))
@@ -175,7 +176,7 @@ func (from *source) take(record storage.FoundRecord) error {
 		}
 		return nil
 	}
-	at, ofHistory := ledger.ChunkOffset(task, key)
+	at, ofHistory := taskstore.ChunkOffset(task, key)
 	switch piece := record.Value; {
 	case !ofHistory:
 	case piece == nil:

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"intentledger/internal/server/format1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 )
 
@@ -25,7 +25,7 @@ type Doubt struct {
 func (s *salvager) doubtOf(p Partition, logs *groupLogs, replicas []uint64) (_ Doubt, inDoubt bool) {
 	all := storage.KeyRange{Lo: keyAt(uint64(p.First)), Hi: keyAt(uint64(p.Last) + 1)}
 	if p.Last == allTasks.Last {
-		all.Hi = []byte{ledger.TaskTag + 1}
+		all.Hi = []byte{taskstore.TaskTag + 1}
 	}
 	unknown := []storage.KeyRange{all}
 	for _, from := range s.sources {
@@ -54,10 +54,10 @@ func (s *salvager) hasMostLogs(group uint32, replicas []uint64) bool {
 }
 
 // keyAt is the first key of the tasks with a hash.
-func keyAt(hash uint64) []byte { return binary.BigEndian.AppendUint64([]byte{ledger.TaskTag}, hash) }
+func keyAt(hash uint64) []byte { return binary.BigEndian.AppendUint64([]byte{taskstore.TaskTag}, hash) }
 
 func hashAt(key []byte) float64 {
-	if !bytes.HasPrefix(key, []byte{ledger.TaskTag}) {
+	if !bytes.HasPrefix(key, []byte{taskstore.TaskTag}) {
 		return math.MaxUint64
 	}
 	var hash [8]byte

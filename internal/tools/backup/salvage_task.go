@@ -13,6 +13,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
 
@@ -40,8 +41,8 @@ const flawGap, flawConflict, flawSenseless = "part of its history is lost", "its
 func (t *joinedTask) add(piece facts.Change) {
 	at := int(piece.Offset) - t.dropped
 	switch {
-	case t.flaw != "" || ledger.IsTombstone(t.history):
-	case ledger.IsTombstone(piece.Facts):
+	case t.flaw != "" || taskstore.IsTombstone(t.history):
+	case taskstore.IsTombstone(piece.Facts):
 		t.history = piece.Facts
 	case at > len(t.history):
 		t.flaw = flawGap
@@ -94,7 +95,7 @@ func (s *salvager) joinTasks(files []File, tasks Range, visit func(*joinedTask) 
 		for ; err == nil && keyOf(piece.Change) == task.key; piece, err = r.pop() {
 			task.add(piece.Change)
 		}
-		if task.flaw == "" && !ledger.IsTombstone(task.history) && s.reached[task.key] > task.end() {
+		if task.flaw == "" && !taskstore.IsTombstone(task.history) && s.reached[task.key] > task.end() {
 			task.flaw = flawGap
 		}
 		if err := cmp.Or(s.ctx.Err(), visit(task)); err != nil {
@@ -141,7 +142,7 @@ func (s *salvager) writeTasks(f *Folder, tasks Range, pieces []File) ([]File, er
 		return nil, err
 	}
 	var namesOnly []change
-	for _, key := range slices.SortedFunc(maps.Keys(s.reached), ledger.CompareTasks) {
+	for _, key := range slices.SortedFunc(maps.Keys(s.reached), taskstore.CompareTasks) {
 		if tasks.holds(hashOf(key.Name)) && err == nil {
 			err = s.finishTask(&joinedTask{key: key, flaw: flawGap}, func(c facts.Change) error {
 				namesOnly = append(namesOnly, hashed(c))

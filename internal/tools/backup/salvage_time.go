@@ -11,6 +11,7 @@ import (
 	"intentledger/internal/server/clock"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/partition"
 	"intentledger/internal/server/standby"
 	"intentledger/internal/server/storage"
@@ -53,7 +54,7 @@ func (from *source) noteBirth(space uint32, piece facts.Change) {
 
 // birthIn is 0 unless the piece begins a history.
 func birthIn(piece facts.Change) (unixMs int64) {
-	if piece.Offset > 0 || len(piece.Facts) == 0 || ledger.IsTombstone(piece.Facts) {
+	if piece.Offset > 0 || len(piece.Facts) == 0 || taskstore.IsTombstone(piece.Facts) {
 		return 0
 	}
 	return ledger.BornAtMs(piece.Facts)

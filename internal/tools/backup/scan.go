@@ -10,6 +10,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -173,14 +174,14 @@ func (t *copiedTasks) from(position *v1.HistoryPosition) (page []*v1.CopiedTask,
 }
 
 func passed(task *v1.CopiedTask, position *v1.HistoryPosition) bool {
-	return ledger.CompareTasks(ledger.Key{Namespace: task.Namespace, Name: task.Task}, ledger.Key{Namespace: position.Namespace, Name: position.Task}) < 0
+	return taskstore.CompareTasks(ledger.Key{Namespace: task.Namespace, Name: task.Task}, ledger.Key{Namespace: position.Namespace, Name: position.Task}) < 0
 }
 
 // add counts a change into its task. The checksum covers only the end of a long history, so that
 // one page can verify it. That end starts with a fact's time, which a repeat would not share.
 func (t *copiedTasks) add(c change) {
 	if c.Offset == 0 {
-		t.page = append(t.page, &v1.CopiedTask{Namespace: c.Namespace, Task: c.Task, Tombstone: ledger.IsTombstone(c.Facts)})
+		t.page = append(t.page, &v1.CopiedTask{Namespace: c.Namespace, Task: c.Task, Tombstone: taskstore.IsTombstone(c.Facts)})
 	}
 	task := t.page[len(t.page)-1]
 	if c.Offset == 0 || c.Offset-task.CheckedFrom >= pieceBytes {

@@ -7,7 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/facts"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 )
 
@@ -46,7 +46,7 @@ func (s *scan) readByTime(ctx context.Context, p Partition) error {
 }
 
 func (s *scan) addChunk(key, chunk []byte) error {
-	task, ok := ledger.ParseTaskKey(key)
+	task, ok := taskstore.ParseTaskKey(key)
 	if !ok {
 		return fmt.Errorf("a node has sent a chunk of no task, under key %x", key)
 	}
@@ -57,7 +57,7 @@ func (s *scan) addChunk(key, chunk []byte) error {
 
 // exported drops the last byte of a stored tombstone, which differs between replicas.
 func exported(chunk []byte) []byte {
-	if ledger.IsTombstone(chunk) {
+	if taskstore.IsTombstone(chunk) {
 		return chunk[:len(chunk)-1]
 	}
 	return chunk

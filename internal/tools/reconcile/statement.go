@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/tools/backup"
 	"intentledger/internal/tools/sheet"
 )
@@ -226,7 +226,7 @@ func readToken(text string) string {
 }
 
 func isToken(text string) bool {
-	_, is := ledger.RouteOfToken(text)
+	_, is := taskstore.RouteOfToken(text)
 	return is
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 )
 
 // A missing line shows that a call was never made only if an operator says that the statement is whole, and that the
@@ -61,8 +61,8 @@ func (c *Comparison) unplacedLines() map[reach]int {
 
 // isCallOfItsOwn reports whether a line that is to be recorded can be, under a token that its task was granted.
 func (c *Comparison) isCallOfItsOwn(f *Finding) bool {
-	route, is := ledger.RouteOfToken(f.Line.Token)
-	if !is || route != ledger.RouteOf(c.taskOf(f)) {
+	route, is := taskstore.RouteOfToken(f.Line.Token)
+	if !is || route != taskstore.RouteOf(c.taskOf(f)) {
 		return false
 	}
 	_, err := c.effectOf(f.Line, c.valuesOf(f.Line))

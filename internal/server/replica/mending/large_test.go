@@ -8,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/storage/memdisk"
 	"intentledger/internal/server/wire"
@@ -31,7 +32,7 @@ func storeThatLacks(t *testing.T, history []byte, from int, index uint64) *stora
 	whole, loss := state.NewBatch(), state.NewBatch()
 	must(t, ledger.Rebuild(ledger.Env{}, trip, history, whole))
 	must(t, state.Write(whole, mark))
-	lost := storage.KeyRange{Lo: ledger.ChunkKey(trip, uint64(from)), Hi: ledger.ChunkKey(trip, uint64(from+len(history)/10))}
+	lost := storage.KeyRange{Lo: taskstore.ChunkKey(trip, uint64(from)), Hi: taskstore.ChunkKey(trip, uint64(from+len(history)/10))}
 	loss.Mend(lost)
 	must(t, state.Write(loss, mark))
 	must(t, state.MarkHole(lost))

@@ -7,6 +7,7 @@ import (
 
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -47,7 +48,7 @@ func readHistories(entries []*pb.Entry, committed uint64, damaged []storage.KeyR
 
 // holdsTask takes ranges that are in order, and whose bounds lie between tasks.
 func holdsTask(ranges []storage.KeyRange, task ledger.Key) bool {
-	key, _ := ledger.TaskBounds(task)
+	key, _ := taskstore.TaskBounds(task)
 	_, found := slices.BinarySearchFunc(ranges, key, func(keys storage.KeyRange, key []byte) int {
 		if keys.Contains(key) {
 			return 0
@@ -60,7 +61,7 @@ func holdsTask(ranges []storage.KeyRange, task ledger.Key) bool {
 // pieceOf marks the piece as a last one, since the history ended with it once its entry was applied.
 func pieceOf(c facts.Change) *wire.HistoryPiece {
 	piece := &wire.HistoryPiece{Namespace: c.Namespace, Task: c.Task, Offset: c.Offset, Facts: slices.Clone(c.Facts), Last: true}
-	if ledger.IsTombstone(c.Facts) {
+	if taskstore.IsTombstone(c.Facts) {
 		piece.Offset = 0
 	}
 	return piece

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/storage"
 )
 
@@ -12,7 +13,7 @@ func TestManyHolesAskForASnapshotAndAreMendedIfNoneComes(t *testing.T) {
 	o := newOwner(t, map[uint64]*storage.GroupState{2: storeWithTrip(t, ownMark)})
 	holes := append([]storage.KeyRange(nil), o.state.Holes()...)
 	for i := range 30_000 {
-		lo, hi := ledger.TaskBounds(ledger.Key{Name: fmt.Sprint(i)})
+		lo, hi := taskstore.TaskBounds(ledger.Key{Name: fmt.Sprint(i)})
 		holes = append(holes, storage.KeyRange{Lo: lo, Hi: hi})
 	}
 	m := OfHoles(o.config(), ownMark, holes)

@@ -14,6 +14,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/mend"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/storage/memdisk"
@@ -67,7 +68,7 @@ type owner struct {
 
 func newOwner(t *testing.T, peers map[uint64]*storage.GroupState) *owner {
 	o := &owner{t: t, state: storeWithTrip(t, ownMark), peers: peers}
-	lo, hi := ledger.TaskBounds(trip)
+	lo, hi := taskstore.TaskBounds(trip)
 	must(t, o.state.MarkHole(storage.KeyRange{Lo: lo, Hi: hi}))
 	return o
 }
@@ -134,7 +135,7 @@ func (o *owner) expectTrip(shown uint64) {
 	if o.reopened == "" || len(o.state.Holes()) > 0 {
 		o.t.Fatalf("it has %q, and the holes %v", o.reopened, o.state.Holes())
 	}
-	if got := o.state.Get(ledger.ChunkKey(trip, 0)); !bytes.Equal(got, tripHistory()) || o.shown != shown {
+	if got := o.state.Get(taskstore.ChunkKey(trip, 0)); !bytes.Equal(got, tripHistory()) || o.shown != shown {
 		o.t.Errorf("the history is %x, and may show entry %d", got, o.shown)
 	}
 }

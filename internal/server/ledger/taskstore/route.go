@@ -1,4 +1,4 @@
-package ledger
+package taskstore
 
 import (
 	"encoding/binary"
@@ -13,11 +13,11 @@ type Route uint32
 const routeBits, tokenPadding = 30, 4
 
 // RouteOf returns a task's.
-func RouteOf(task string) Route { return Route(routingHash(task) >> (64 - routeBits)) }
+func RouteOf(task string) Route { return RouteOfHash(RoutingHash(task)) }
 
 // RouteOfToken means nothing for a token of format 1, or one that was imported.
 func RouteOfToken(text string) (Route, bool) {
-	k, ok := parseToken(text)
+	k, ok := ParseToken(text)
 	return Route(binary.BigEndian.Uint64(k[len(k)-8:]) >> tokenPadding & (1<<routeBits - 1)), ok
 }
 
@@ -27,11 +27,11 @@ func (r Route) FirstHash() uint64 { return uint64(r) << (64 - routeBits) }
 // LastHash is the highest.
 func (r Route) LastHash() uint64 { return r.FirstHash() | math.MaxUint64>>routeBits }
 
-// routed puts the task's route in a token.
-func (t *factLog) routed(k token) token {
+// Routed returns the token with a task's route in it.
+func (k Token) Routed(task string) Token {
 	tail := k[len(k)-8:]
 	random := binary.BigEndian.Uint64(tail) >> (routeBits + tokenPadding) << (routeBits + tokenPadding)
-	binary.BigEndian.PutUint64(tail, random|uint64(RouteOf(t.key.Name))<<tokenPadding)
+	binary.BigEndian.PutUint64(tail, random|uint64(RouteOf(task))<<tokenPadding)
 	return k
 }
 
@@ -53,9 +53,6 @@ func TasksOn(store Store, route Route) (tasks []Key) {
 		tasks, from = append(tasks, task), append(TaskPrefix(task), 0xff)
 	}
 }
-
-// RoutingHash is the hash by which the store orders tasks.
-func RoutingHash(name string) uint64 { return routingHash(name) }
 
 // RoutingHashOf reads it from any key of a task.
 func RoutingHashOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }

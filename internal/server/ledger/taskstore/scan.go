@@ -1,8 +1,7 @@
-package ledger
+package taskstore
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"intentledger/internal/server/ledger/history"
 )
@@ -26,18 +25,14 @@ func ScanHistories(store Store, from *Key, at uint64, visit func(task Key, at ui
 	}
 }
 
-func chunkKey(prefix []byte, at uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(bytes.Clone(prefix), byte(familyChunk)), at)
-}
-
 // resumeAt returns the key of the chunk that holds an offset. Replicas cut a history into chunks
 // at different places, and the task may have become a tombstone since the offset was noted.
 func resumeAt(store Store, task Key, at uint64) []byte {
-	start := chunkKey(TaskPrefix(task), 0)
+	start := ChunkKey(task, 0)
 	if at == 0 || IsTombstone(store.Get(start)) {
 		return start
 	}
-	store.ScanBack(start, chunkKey(TaskPrefix(task), at+1), func(key, _ []byte) bool {
+	store.ScanBack(start, ChunkKey(task, at+1), func(key, _ []byte) bool {
 		start = bytes.Clone(key)
 		return false
 	})
@@ -62,15 +57,15 @@ func (s *historyScan) record(key, value []byte) bool {
 		}
 		s.task, s.prefix, s.skip, s.shrunk = task, TaskPrefix(task), 0, false
 	}
-	switch f := family(key[len(s.prefix)]); {
+	switch f := Family(key[len(s.prefix)]); {
 	case s.shrunk || f > familyChunk:
 		s.next = append(bytes.Clone(s.prefix), 0xff)
 		return false
 	case f < familyChunk:
-		s.next = chunkKey(s.prefix, 0)
+		s.next = ChunkKey(s.task, 0)
 		return false
 	}
-	at := keyNumber(key)
+	at := KeyNumber(key)
 	switch {
 	case at == 0 && IsTombstone(value):
 		s.shrunk = true
@@ -81,4 +76,14 @@ func (s *historyScan) record(key, value []byte) bool {
 		return s.visit(s.task, s.skip, value[s.skip-at:])
 	}
 	return s.visit(s.task, at, value)
+}
+
+// ScanFamily visits a task's records of a Family, with what their keys have after it.
+func ScanFamily(store Store, task Key, f Family, visit func(rest []byte, value *history.Codec)) {
+	prefix := task.FamilyKey(f)
+	store.Scan(prefix, task.FamilyKey(f+1), func(key, value []byte) bool {
+		c := history.Decoder(value)
+		visit(key[len(prefix):], &c)
+		return true
+	})
 }
