@@ -28,6 +28,8 @@ const (
 	atOnce = 8
 )
 
+var signals = map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP, "resume": syscall.SIGCONT}
+
 func TestScenarios(t *testing.T) {
 	t.Setenv("INTENTLEDGER_KEY", "")
 	t.Setenv("INTENTLEDGER_CA", "")
@@ -71,7 +73,8 @@ type scenario struct {
 	homes    map[string]string // The driver of each attempt.
 	requests map[string]*request
 	load     *load
-	approval string // That of the last question.
+	relays   []*clustertest.Relay // If there are any, all drivers use them.
+	approval string               // That of the last question.
 }
 
 func play(t *testing.T, script script, cluster *localcluster.Cluster, argv []string) {
@@ -90,6 +93,11 @@ func play(t *testing.T, script script, cluster *localcluster.Cluster, argv []str
 		t: t, cluster: cluster, ledger: ledger, argv: argv, task: rand.Text()[:8], world: newProviders(t),
 		drivers: map[string]*process{}, homes: map[string]string{}, requests: map[string]*request{},
 	}
+	if script.uses("relay") {
+		s.relays = []*clustertest.Relay{clustertest.StartRelay(t, cluster), clustertest.StartRelay(t, cluster)}
+	} else if os.Getenv("CONFORMANCE_RELAY") != "" {
+		s.relays = []*clustertest.Relay{clustertest.StartRelay(t, cluster)}
+	}
 	var lines []line
 	for _, name := range []string{"harbour", "station"} {
 		lines = append(lines, line{where: "setup", verb: "serve", args: fields{"provider": name}})
@@ -102,11 +110,14 @@ func play(t *testing.T, script script, cluster *localcluster.Cluster, argv []str
 }
 
 func (s *scenario) start(name, key string) {
-	addrs, ca := strings.Join(s.cluster.Addrs(), ","), s.cluster.Credentials.CAFile
-	if os.Getenv("CONFORMANCE_RELAY") != "" {
-		addrs, ca = clustertest.StartRelay(s.t, s.cluster), ""
+	addrs, ca := s.cluster.Addrs(), s.cluster.Credentials.CAFile
+	if len(s.relays) > 0 {
+		addrs, ca = nil, ""
 	}
-	s.drivers[name] = spawn(s.t, s.argv, []string{"INTENTLEDGER_ADDR=" + addrs, "INTENTLEDGER_KEY=" + key, "INTENTLEDGER_CA=" + ca}, s.world.asked)
+	for _, r := range s.relays {
+		addrs = append(addrs, r.Addr)
+	}
+	s.drivers[name] = spawn(s.t, s.argv, []string{"INTENTLEDGER_ADDR=" + strings.Join(addrs, ","), "INTENTLEDGER_KEY=" + key, "INTENTLEDGER_CA=" + ca}, s.world.asked)
 }
 
 func (s *scenario) driver(name string) *process {
@@ -224,7 +235,6 @@ func (s *scenario) do(l line) (problem string) {
 			s.start(l.args.text("on"), l.args.text("key"))
 			break
 		}
-		signals := map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP, "resume": syscall.SIGCONT}
 		process := s.driver(l.args.text("on")).cmd.Process
 		if err = process.Signal(signals[l.args.text("do")]); err == nil && l.args.text("do") == "pause" {
 			_, err = syscall.Wait4(process.Pid, nil, syscall.WUNTRACED, nil) // Its threads run on until they meet the signal.
@@ -234,6 +244,15 @@ func (s *scenario) do(l line) (problem string) {
 		err = map[string]func() error{"kill": n.Kill, "start": n.Start, "pause": n.Pause, "resume": n.Resume}[l.args.text("do")]()
 		if err == nil && l.args.text("do") == "start" {
 			err = s.cluster.WaitServing(s.t.Context())
+		}
+	case "relay":
+		switch r, do := s.relays[l.args.number("n")], l.args.text("do"); do {
+		case "kill":
+			r.Kill()
+		case "start":
+			err = r.Start()
+		default:
+			err = r.Signal(signals[do])
 		}
 	case "load":
 		s.startLoad(l.args.number("callers"), cmp.Or(l.args.text("by"), "run"))

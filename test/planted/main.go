@@ -35,6 +35,7 @@ func trials(mostSeeds uint64) []trial {
 		{plainBugs, seeds{firstSeedWithComplaints, mostSeeds}.catch},
 		{standbyBugs, seeds{firstSeedWithStandby, mostSeeds}.catch},
 		{witnessBugs, seeds{firstSeedWithWitnesses, mostSeeds}.catch},
+		{relayBugs, seeds{firstSeedWithRelays, mostSeeds}.catch},
 		{rareReadBugs, seeds{firstSeedWithLateAnswers, mostSeeds}.catch},
 	}
 }

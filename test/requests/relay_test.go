@@ -28,7 +28,7 @@ func (c *cluster) connectThrough(relay string, o client.Options) *client.Client 
 
 func TestARelayLendsNoWorkerAnothersKey(t *testing.T) {
 	c := start(t, 1)
-	relay := clustertest.StartRelay(t, c.Cluster)
+	relay := clustertest.StartRelay(t, c.Cluster).Addr
 	travel, _ := c.keys("travel")
 	clinic, _ := c.keys("clinic")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -63,7 +63,7 @@ func TestARelayLendsNoWorkerAnothersKey(t *testing.T) {
 // Workers with one key share a stream, which the node would end for a message that it cannot read.
 func TestOneWorkersBadRequestsDisturbNoOtherBehindItsRelay(t *testing.T) {
 	c := start(t, 1)
-	relay := clustertest.StartRelay(t, c.Cluster)
+	relay := clustertest.StartRelay(t, c.Cluster).Addr
 	key, _ := c.keys("travel")
 	var polled sync.WaitGroup
 	var sends atomic.Int64

@@ -32,15 +32,20 @@ func (m *model) AttemptEnded(t *ledger.Task, step string, epoch uint64) {
 }
 
 func (m *model) expectRenewal(r *v1.RenewRequest) func(*process, *wire.Reply) {
+	judge := m.expectRenewalIn(r)
+	return func(p *process, reply *wire.Reply) { judge(p.w, p, reply.Result.GetRenew()) }
+}
+
+// expectRenewalIn is for an answer by any of a cluster's nodes or relays.
+func (m *model) expectRenewalIn(r *v1.RenewRequest) func(cluster *world, by any, response *v1.RenewResponse) {
 	arrived := m.now
-	return func(p *process, reply *wire.Reply) {
-		response := reply.Result.GetRenew()
+	return func(cluster *world, by any, response *v1.RenewResponse) {
 		for _, a := range r.Attempts {
 			switch held := m.leases[keyOf(a)]; {
 			case response == nil || held == nil || slices.ContainsFunc(response.Unreached, a.EqualVT):
 			case slices.ContainsFunc(response.Fenced, a.EqualVT):
-				m.fail(checkLease, "%v calls %v fenced, but it is live", p, a)
-			case p.w.history.group(p.w.history.dir.Partition(a.Task)).rivalAt < arrived:
+				m.fail(checkLease, "%v calls %v fenced, but it is live", by, a)
+			case cluster.history.group(cluster.history.dir.Partition(a.Task)).rivalAt < arrived:
 				// The word of a deposed leader is only a hint.
 				held.renewedAt = max(held.renewedAt, arrived)
 			}

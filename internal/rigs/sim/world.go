@@ -32,11 +32,12 @@ type world struct {
 	promises  *promises
 	firm
 	tourism
-	till   *till         // nil unless the run has bills
-	hostel *hostel       // nil unless it has stays
-	books  *bookkeeper   // nil unless it has a feed
-	period time.Duration // The namespace's retention, once it has been asked for.
-	pair   *pair         // nil unless it has a standby
+	till   *till           // nil unless the run has bills
+	hostel *hostel         // nil unless it has stays
+	books  *bookkeeper     // nil unless it has a feed
+	period time.Duration   // The namespace's retention, once it has been asked for.
+	pair   *pair           // nil unless it has a standby
+	relays []*workersRelay // empty unless it has those
 	office
 	restoration
 	witnesses
@@ -76,6 +77,9 @@ func newWorld(seed uint64, o Options) *world {
 	}
 	if hasWitnesses(seed) {
 		w.shapeForWitnesses()
+	}
+	if hasRelays(seed) {
+		w.shapeForRelays()
 	}
 	if o.Length != 0 {
 		w.length = o.Length

@@ -17,14 +17,17 @@ const (
 	beatsPerRenewal = 8
 )
 
-// A beat is what one stream shows of its worker's leases.
-type beat struct {
+// A Beat is what one stream shows of its worker's leases.
+type Beat struct {
 	shortestLease time.Duration // 0 until a Begin has stated one.
 	renewedAt     time.Time     // At first, when the stream began.
 }
 
-// delay notes an operation, and returns how long it should wait.
-func (b *beat) delay(op *v1.Op, now time.Time) time.Duration {
+// NewBeat is for a stream that begins now.
+func NewBeat(now time.Time) *Beat { return &Beat{renewedAt: now} }
+
+// Delay notes an operation, and returns how long it should wait.
+func (b *Beat) Delay(op *v1.Op, now time.Time) time.Duration {
 	if lease := time.Duration(op.GetBegin().GetLeaseMs()) * time.Millisecond; lease > 0 {
 		b.shortestLease = min(lease, cmp.Or(b.shortestLease, lease))
 	}

@@ -21,13 +21,13 @@ func TestARenewalWaitsForTheBeatOnlyAsLongAsItsLeaseAllows(t *testing.T) {
 		{"a short lease from an earlier stream", []uint32{60_000}, 75 * ms, 7 * ms},
 		{"the first thing on a stream", nil, ms, 0},
 	} {
-		b := beat{renewedAt: now.Add(-c.sinceLast)}
+		b := NewBeat(now.Add(-c.sinceLast))
 		for _, lease := range c.leasesMs {
-			if wait := b.delay(&v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{LeaseMs: lease}}}, now); wait != 0 {
+			if wait := b.Delay(&v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{LeaseMs: lease}}}, now); wait != 0 {
 				t.Errorf("%s: a Begin waits %v", c.name, wait)
 			}
 		}
-		if wait := b.delay(&v1.Op{Request: &v1.Op_Renew{Renew: &v1.RenewRequest{}}}, now); wait != c.waits {
+		if wait := b.Delay(&v1.Op{Request: &v1.Op_Renew{Renew: &v1.RenewRequest{}}}, now); wait != c.waits {
 			t.Errorf("%s: the renewal waits %v, want %v", c.name, wait, c.waits)
 		}
 	}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -34,8 +35,8 @@ const (
 	leastRetryAfter, mostRetryAfter = 50 * time.Millisecond, 30 * time.Second
 )
 
-// A door lets in the new work of one uplink's workers. It refuses nothing that continues or ends an attempt.
-type door struct {
+// A Door lets in the new work of one uplink's workers. It refuses nothing that continues or ends an attempt.
+type Door struct {
 	slowAfter time.Duration
 
 	mu                    sync.Mutex
@@ -50,13 +51,29 @@ type door struct {
 	back                  waitlist.List
 }
 
-func opensWork(op *v1.Op) bool { return op.GetBegin() != nil || op.GetSetTask() != nil }
+// NewDoor takes the relay's limit on silence, or 0.
+func NewDoor(silence time.Duration) *Door { return &Door{slowAfter: cmp.Or(silence, defaultSlowAfter)} }
 
-// admit returns nil, or the refusal that a node would give.
-func (d *door) admit(op *v1.Op, now time.Time) *v1.Error {
-	if !opensWork(op) {
+// An Arrival is what a relay remembers of an operation.
+type Arrival struct {
+	at                   time.Time
+	waits, opens, renews bool // It may be parked; it opens work; it is a Renew.
+}
+
+// ArrivalOf is for an operation that has come just now.
+func ArrivalOf(op *v1.Op, now time.Time) Arrival {
+	return Arrival{at: now, waits: op.WaitMs() > 0, opens: op.GetBegin() != nil || op.GetSetTask() != nil, renews: op.GetRenew() != nil}
+}
+
+// EndsWithItsWorker is false for what cannot be parked. A worker that dies just after it has sent a Mark or a Commit still wants that to land.
+func (a Arrival) EndsWithItsWorker() bool { return a.waits }
+
+// Admit returns nil, or the refusal that a node would give.
+func (d *Door) Admit(a Arrival) *v1.Error {
+	if !a.opens {
 		return nil
 	}
+	now := a.at
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.judge(now); d.limiter == nil || d.limiter.AllowN(now, 1) {
@@ -72,17 +89,20 @@ func (d *door) admit(op *v1.Op, now time.Time) *v1.Error {
 	}
 }
 
-// answered notes a result from a node.
-func (d *door) answered(o *operation, now time.Time) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.judge(now); o.opens {
-		d.opened++
-	}
-	if o.waits || o.renews {
+// Answered notes the result of an operation that was let in.
+func (d *Door) Answered(a Arrival, res *v1.Result, now time.Time) {
+	if connect.Code(res.GetError().GetCode()) == connect.CodeUnavailable { // An outage is no congestion.
 		return
 	}
-	took := now.Sub(o.arrivedAt)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.judge(now); a.opens {
+		d.opened++
+	}
+	if a.waits || a.renews {
+		return
+	}
+	took := now.Sub(a.at)
 	if d.waited += took; took > d.slowAfter {
 		d.slow++
 	} else {
@@ -91,7 +111,7 @@ func (d *door) answered(o *operation, now time.Time) {
 }
 
 // judge needs d.mu, and ends the period if that is due.
-func (d *door) judge(now time.Time) {
+func (d *Door) judge(now time.Time) {
 	period := now.Sub(d.judgedAt)
 	if period < judgeEvery {
 		return
@@ -117,7 +137,7 @@ func (d *door) judge(now time.Time) {
 	d.judgedAt, d.quick, d.slow, d.waited, d.opened, d.shed = now, 0, 0, 0, 0, 0
 }
 
-func (d *door) limit(now time.Time, perS float64) {
+func (d *Door) limit(now time.Time, perS float64) {
 	if d.limiter == nil {
 		d.limiter, d.closedAt, d.back = rate.NewLimiter(0, 0), now, waitlist.List{}
 	}

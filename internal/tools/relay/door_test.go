@@ -12,7 +12,7 @@ var begin = &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{}}}
 
 // A way passes so many operations in a millisecond, in their order. A job is a Begin and three more writes.
 type way struct {
-	door    door
+	door    *Door
 	now     time.Time
 	queue   list.List // of job
 	returns map[time.Time]int
@@ -22,12 +22,12 @@ type way struct {
 }
 
 type job struct {
-	operation
+	Arrival
 	writesLeft int
 }
 
 func newWay() *way {
-	return &way{door: door{slowAfter: defaultSlowAfter}, now: time.Unix(1000, 0), returns: map[time.Time]int{}}
+	return &way{door: NewDoor(0), now: time.Unix(1000, 0), returns: map[time.Time]int{}}
 }
 
 // run starts its counts again.
@@ -35,20 +35,20 @@ func (w *way) run(length time.Duration, jobsPerMs, opsPerMs int) {
 	w.done, w.shed, w.longest = 0, 0, 0
 	for end := w.now.Add(length); w.now.Before(end); w.now = w.now.Add(time.Millisecond) {
 		for range jobsPerMs + w.returns[w.now] {
-			if refused := w.door.admit(begin, w.now); refused != nil {
+			if refused := w.door.Admit(ArrivalOf(begin, w.now)); refused != nil {
 				w.shed++
 				w.returns[w.now.Add(time.Duration(refused.Refusal.RetryAfterMs)*time.Millisecond)]++
 			} else {
-				w.queue.PushBack(job{operation{arrivedAt: w.now, waits: true, opens: true}, 3})
+				w.queue.PushBack(job{Arrival{at: w.now, waits: true, opens: true}, 3})
 			}
 		}
 		for range min(opsPerMs, w.queue.Len()) {
 			j := w.queue.Remove(w.queue.Front()).(job)
-			w.door.answered(&j.operation, w.now)
-			if w.longest = max(w.longest, w.now.Sub(j.arrivedAt)); j.writesLeft == 0 {
+			w.door.Answered(j.Arrival, nil, w.now)
+			if w.longest = max(w.longest, w.now.Sub(j.at)); j.writesLeft == 0 {
 				w.done++
 			} else {
-				w.queue.PushBack(job{operation{arrivedAt: w.now}, j.writesLeft - 1})
+				w.queue.PushBack(job{Arrival{at: w.now}, j.writesLeft - 1})
 			}
 		}
 	}
@@ -82,14 +82,14 @@ func TestAFailoverShedsNothing(t *testing.T) {
 }
 
 func TestADistantClusterIsNoCongestion(t *testing.T) {
-	d, now := door{slowAfter: defaultSlowAfter}, time.Unix(1000, 0)
+	d, now := NewDoor(0), time.Unix(1000, 0)
 	for range 10_000 { // 300 steps a second
 		now = now.Add(time.Second / 300)
-		if refused := d.admit(begin, now); refused != nil {
+		if refused := d.Admit(ArrivalOf(begin, now)); refused != nil {
 			t.Fatal(refused.Message)
 		}
 		for write := range 4 {
-			d.answered(&operation{arrivedAt: now.Add(-400 * time.Millisecond), opens: write == 0, waits: write == 0}, now)
+			d.Answered(Arrival{at: now.Add(-400 * time.Millisecond), opens: write == 0, waits: write == 0}, nil, now)
 		}
 	}
 }

@@ -5,7 +5,6 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -39,7 +38,7 @@ type Relay struct {
 
 type uplink struct {
 	*client.Uplink
-	door   door
+	door   *Door
 	users  int // Under Relay.mu.
 	expiry *time.Timer
 }
@@ -114,7 +113,7 @@ func (r *Relay) join(key string) (*uplink, error) {
 		if err != nil {
 			return nil, err
 		}
-		u = &uplink{Uplink: opened, door: door{slowAfter: cmp.Or(o.Silence, defaultSlowAfter)}}
+		u = &uplink{Uplink: opened, door: NewDoor(o.Silence)}
 		u.expiry = time.AfterFunc(keptFor, func() { r.closeIfUnused(key, u) })
 		r.uplinks[key] = u
 	}

@@ -48,7 +48,7 @@ type stream struct {
 	era    client.Era // A worker learns of another only by dialling again, so the stream ends with it.
 	conn   net.Conn
 	end    context.CancelCauseFunc
-	beat   beat // The reader's own.
+	beat   *Beat // The reader's own.
 
 	allowsQuiet atomic.Bool
 
@@ -61,12 +61,10 @@ type stream struct {
 }
 
 type operation struct {
-	id        uint64
-	bytes     int
-	arrivedAt time.Time
-	abandon   func() // The reader's own. It is nil for a renewal that waits for the beat.
-
-	waits, opens, renews bool // It may be parked; it opens work; it is a Renew.
+	Arrival
+	id      uint64
+	bytes   int
+	abandon func() // The reader's own. It is nil for a renewal that waits for the beat.
 }
 
 func serveStream(w http.ResponseWriter, req *http.Request) {
@@ -78,7 +76,7 @@ func serveStream(w http.ResponseWriter, req *http.Request) {
 	conn, early := upgrade.Take()
 	defer conn.Close()
 	ctx, end := context.WithCancelCause(req.Context())
-	s := &stream{uplink: callerOf(ctx).uplink, conn: conn, end: end, beat: beat{renewedAt: time.Now()}, outstanding: map[uint64]*operation{}}
+	s := &stream{uplink: callerOf(ctx).uplink, conn: conn, end: end, beat: NewBeat(time.Now()), outstanding: map[uint64]*operation{}}
 	s.era, s.outbox.filled = s.uplink.Era(), make(chan struct{}, 1)
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -137,13 +135,13 @@ func (s *stream) submit(message *v1.ExchangeRequest) {
 	}
 	now := time.Now()
 	for _, op := range message.Ops {
-		o := &operation{id: op.Id, bytes: opBytes + op.SizeVT(), arrivedAt: now, waits: op.WaitMs() > 0, opens: opensWork(op), renews: op.GetRenew() != nil}
-		if !s.admit(o, s.uplink.door.admit(op, now)) {
+		o := &operation{Arrival: ArrivalOf(op, now), id: op.Id, bytes: opBytes + op.SizeVT()}
+		if !s.admit(o, s.uplink.door.Admit(o.Arrival)) {
 			continue
 		}
 		op.Id = 0
 		answer := func(res *v1.Result) { s.answer(o, res) }
-		if delay := s.beat.delay(op, now); delay > 0 {
+		if delay := s.beat.Delay(op, now); delay > 0 {
 			time.AfterFunc(delay, func() { s.uplink.Pass(op, answer) })
 		} else {
 			o.abandon = s.uplink.Pass(op, answer)
@@ -174,8 +172,8 @@ func (s *stream) admit(o *operation, refusal *v1.Error) bool {
 		return false
 	}
 	s.outstanding[o.id], s.held = o, s.held+o.bytes
-	if s.keepAliveAt.IsZero() || s.keepAliveAt.Sub(o.arrivedAt) > keepAliveEvery {
-		s.planKeepAlive(time.Until(o.arrivedAt.Add(keepAliveEvery)))
+	if s.keepAliveAt.IsZero() || s.keepAliveAt.Sub(o.at) > keepAliveEvery {
+		s.planKeepAlive(time.Until(o.at.Add(keepAliveEvery)))
 	}
 	return true
 }
@@ -185,9 +183,7 @@ func (s *stream) answer(o *operation, res *v1.Result) {
 		s.end(errOtherEra)
 		return
 	}
-	if connect.Code(res.GetError().GetCode()) != connect.CodeUnavailable { // An outage is no congestion.
-		s.uplink.door.answered(o, time.Now())
-	}
+	s.uplink.door.Answered(o.Arrival, res, time.Now())
 	res.Id, res.ServedBy = o.id, 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -223,7 +219,6 @@ func (s *stream) planKeepAlive(after time.Duration) {
 	s.keepAlive.Reset(after)
 }
 
-// close lets the operations that cannot be parked go on. A worker that dies just after it has sent a Mark or a Commit still wants that to land.
 func (s *stream) close(last []byte) {
 	s.mu.Lock()
 	s.keepAlive.Stop()
@@ -231,7 +226,7 @@ func (s *stream) close(last []byte) {
 	left := slices.Collect(maps.Values(s.outstanding))
 	s.mu.Unlock()
 	for _, o := range left {
-		if o.waits {
+		if o.EndsWithItsWorker() {
 			o.abandon()
 		}
 	}
