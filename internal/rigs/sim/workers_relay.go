@@ -33,7 +33,7 @@ type workersRelay struct {
 type relayLife struct {
 	door   *shipping.Door
 	beats  map[string]*shipping.Beat // by client
-	resets []func()               // Each tells the sender of a request that its connection has ended.
+	resets []func()                  // Each tells the sender of a request that its connection has ended.
 }
 
 func (w *world) shapeForRelays() {
