@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"slices"
+
+	"intentledger/internal/server/wire"
+)
+
+// A payment waits for its yes, or has got it in a run that has died. A fresh run that finished over it would leave
+// that yes nothing to do, and so would a run with an older yes.
+
+// stillAsked returns the calls of the step's last question that hold up a run which does not carry it on.
+// A run whose approval's id is lost may be the answer.
+func (u stepTurns) stillAsked() []*wire.CallTerms {
+	paused, resumed := u.step.turns.state().GetPaused(), u.step.turns.state().GetResumed()
+	isOld := u.env.Level < wire.StatedLevel
+	if len(paused) == 0 || resumed != nil && (resumed.Turn == 0 || isOld) {
+		return nil
+	}
+	q := u.questionAt(offset(paused[len(paused)-1].At))
+	if q == nil || q.At == resumed.GetTurn() || q.TakenUp && isOld {
+		return nil
+	}
+	turn := u.turnCutShort(q)
+	return slices.DeleteFunc(slices.Clone(q.Calls), func(terms *wire.CallTerms) bool {
+		answer := q.answerTo(terms.Id)
+		waits := answer == callUnderWay || answer == callDone && turn != nil && !u.metDecline(terms, q, turn)
+		return terms.Wording == 0 || terms.Unmade == nil || !waits || u.choseOtherwise(terms, q)
+	})
+}
+
+// turnCutShort returns the last turn on a question's answer, if it passed and its attempt has ended. Otherwise it is nil,
+// since the model has been told of a refusal.
+func (u stepTurns) turnCutShort(q *question) (last *wire.OpenedTurn) {
+	if len(q.Answered) == 0 || u.env.Level < wire.StatedLevel {
+		return nil
+	}
+	left := MaxBookedCalls
+	for at := range u.factsBeyond(offset(q.At), false) {
+		if left--; left < 0 {
+			break
+		}
+		var f fact
+		if u.read(at, &f); f.kind != factTurn {
+			continue
+		}
+		if turn := u.turnFact(uint64(at)).GetOpened(); turn.GetQuestion() == q.At {
+			if last = turn; turn.Refused || at > u.step.began {
+				last = nil
+			}
+		}
+	}
+	return last
+}
+
+// metDecline reports whether a provider has declined an approved call, or one that its turn was to make first.
+func (u stepTurns) metDecline(approved *wire.CallTerms, q *question, turn *wire.OpenedTurn) bool {
+	waveOf := func(terms *wire.CallTerms) uint32 { return callNamed(turn.Calls, terms.Id).GetWave() }
+	return u.claimedSince(offset(q.At), func(c *claim) bool {
+		return c.failure == declined && slices.ContainsFunc(q.Calls, func(other *wire.CallTerms) bool {
+			return c.isFor(other) && (other == approved || waveOf(other) < waveOf(approved))
+		})
+	})
+}
+
+// choseOtherwise reports whether the step has, since a question, made a waiting call or an effect that could take its place.
+// A train can take a flight's, but a mail only another mail's. A follow-up gives way only to an effect of its own kind.
+func (u stepTurns) choseOtherwise(waiting *wire.CallTerms, q *question) bool {
+	intent, followsUp := waiting.Unmade.Intent, isFollowUp(waiting.Money.GetPurpose())
+	isSlight := intent != nil && intent.Span == nil && waiting.Amount != nil && *waiting.Amount == 0
+	return u.claimedSince(offset(q.At), func(c *claim) bool {
+		if u.env.Level >= wire.StatedLevel && !c.isFor(waiting) && slices.ContainsFunc(q.Calls, c.isFor) {
+			return false // It was to be made as well.
+		}
+		hasWeight := c.amount != 0 || c.spanned || c.purpose() != unstated
+		return c.state != void && (c.heldSlot().kind == intent.GetKind() || !followsUp && (hasWeight || isSlight))
+	})
+}
