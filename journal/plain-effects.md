@@ -65,5 +65,5 @@ A sale that has gone is never imported again, or it could be refunded twice.
 ## What is left
 
 - Wayfarer's stubs use no `if_left_out`, `after` or `outside_sale`.
-- An outside sale's id is not compared between tasks, nor beyond a task's latest 1,000 effects.
+- An outside sale's id is not compared between tasks.
 - At most 64 effects that one step left out are listed.

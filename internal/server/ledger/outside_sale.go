@@ -2,7 +2,8 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -49,23 +50,28 @@ func sameID(a, b []byte) bool {
 	return bytes.Equal(a, b)
 }
 
-// searchedForSale is how many of a task's latest effects saleElsewhere reads.
-const searchedForSale = 1000
-
 // saleElsewhere finds the sale that a refund has brought in another slot of the task, where it may have been refunded already.
+// It may miss one until all sightings have been read, which an import waits for.
 func (t rulebook) saleElsewhere(r *v1.ClaimRequest) *claim {
 	if r.OutsideSale == nil {
 		return nil
 	}
+	t.readSightings()
 	wanted := slotOf(r.Intent)
-	for _, at := range t.effectsAfter(t.lastEffect-min(t.lastEffect, searchedForSale), searchedForSale) {
-		c := t.claimAsOf(at)
-		paid := slices.Contains([]v1.Purpose{purposeCharge, purposeHold, purposeCapture}, c.purpose())
-		if paid && c.provider == r.Provider && !c.overlaps(&wanted) && sameID(t.payload(c.receipt), r.OutsideSale.Receipt) {
-			return t.claimAt(c.at)
+	for _, at := range t.sightings.payments[paymentHash(r.OutsideSale.Receipt)] {
+		if c := t.claimAt(at); c.commitSeq != 0 && c.provider == r.Provider && !c.overlaps(&wanted) {
+			return c
 		}
 	}
 	return nil
+}
+
+// paymentHash is the same for two receipts of which sameID is true.
+func paymentHash(receipt []byte) uint64 {
+	if id := idIn(receipt); len(id) > 0 {
+		return xxhash.Sum64(id)
+	}
+	return xxhash.Sum64(receipt)
 }
 
 const otherSaleInSlot = "the slot's sale has another id or amount than outside_sale; give each sale its own subject, or leave outside_sale out to refund this one"

@@ -14,8 +14,9 @@ import (
 // sightings index each receipt and amount that a task's effects have ever had. Few tasks take imports, so this
 // is neither stored nor kept by the fold. Each import reads on in the history from where the last one stopped.
 type sightings struct {
-	byPlace map[uint64][]sighting // By placeHash, oldest first.
-	count   int
+	byPlace  map[uint64][]sighting // By placeHash, oldest first.
+	payments map[uint64][]offset   // The charges, holds and captures, by paymentHash.
+	count    int
 	// The sales that a person has settled as cancelled before any commit.
 	undoneUncommitted []offset
 	next              offset // The first fact that has not been read.
@@ -47,7 +48,7 @@ func (t *factLog) placeHash(s slot, provider string) uint64 {
 // readSightings reports whether it has reached the end of the history. In a big task that takes several calls.
 func (t *taskState) readSightings() (all bool) {
 	if t.sightings == nil {
-		t.sightings = &sightings{byPlace: map[uint64][]sighting{}}
+		t.sightings = &sightings{byPlace: map[uint64][]sighting{}, payments: map[uint64][]offset{}}
 	}
 	index := t.sightings
 	for index.next < t.history.End() && !t.env.chunks.HasRead(t.env.tuning().ImportReads) {
@@ -63,11 +64,20 @@ func (t *taskState) readSightings() (all bool) {
 			if list := index.byPlace[place]; len(list) == 0 || list[len(list)-1] != seen {
 				index.byPlace[place] = append(list, seen)
 				index.count++
+				index.addIfPayment(c, t.payload(c.receipt))
 			}
 		}
 		index.next = next
 	}
 	return index.next == t.history.End()
+}
+
+func (s *sightings) addIfPayment(c *claim, receipt []byte) {
+	if purpose := c.purpose(); len(receipt) > 0 && (purpose == purposeCharge || purpose == purposeHold || purpose == purposeCapture) {
+		id := paymentHash(receipt)
+		s.payments[id] = withOffset(s.payments[id], c.at)
+		s.count++
+	}
 }
 
 // reachedProvider reports whether a claim's call is known to have been made.
