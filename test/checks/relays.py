@@ -29,10 +29,11 @@ class Relays:
         return self.cluster.spawn([*group, "env", "-i", self.cluster.binary, "relay", *flags, *secrets])
 
     def before_client(self, number: int) -> list[str]:
-        """What goes before the command of a client, so that it finds the ledger. One in eight has no relay."""
+        """What goes before the command of a client, so that it finds the ledger. One in eight has no relay, and some have all."""
         if not self.addrs or number % 8 == 7:
             return []
-        return ["env", "-u", "INTENTLEDGER_CA", f"INTENTLEDGER_ADDR={self.addrs[number % len(self.addrs)]}"]
+        addrs = ",".join(self.addrs) if number % 3 == 0 else self.addrs[number % len(self.addrs)]
+        return ["env", "-u", "INTENTLEDGER_CA", f"INTENTLEDGER_ADDR={addrs}"]
 
     def harass(self) -> None:
         try:

@@ -643,7 +643,8 @@ def check_books(t, notes):
     excused = {
         c.get("part", {}).get("sale", c["token"])
         for c in t.listed.values()
-        if c["state"] in UNRESOLVED or {"CANCEL_UNPROVEN", "DISPUTED"} & set(c.get("loose_ends", ()))
+        if (c["state"] in UNRESOLVED and (c["state"], sale_of(c)) != ("FOUND", c["token"]))  # That has its entry.
+        or {"CANCEL_UNPROVEN", "DISPUTED"} & set(c.get("loose_ends", ()))
     }
     for sale in (set(books) | set(ours)) - excused:
         t.need(
