@@ -45,7 +45,11 @@ func (t rulebook) refuseIfLateCopy(r *v1.ClaimRequest, v *claimVerdict, wasRefus
 // precedesCancel reports whether a claim was sent before its attempt cancelled the effect that had its slot. A copy of it may have been handed that.
 func (t rulebook) precedesCancel(r *v1.ClaimRequest, v *claimVerdict) bool {
 	isLater := func(h highestSeq) bool { return h.seq > r.Seq }
-	if !r.RaisesSeq || r.Seq == 0 || r.Dry != nil || r.Turn != nil || t.env.Level < wire.StatedLevel || !slices.ContainsFunc(v.step.seqs, isLater) {
+	if r.Seq == 0 || r.Dry != nil || t.env.Level < wire.StatedLevel || !slices.ContainsFunc(v.step.seqs, isLater) {
+		return false
+	}
+	// Any other claim may have waited for that cancel.
+	if r.Turn == nil && !r.RaisesSeq || r.Turn != nil && !t.turnsOf(v.step).hasSucceeded(r.Turn) {
 		return false
 	}
 	gone := t.lastGone(&v.slot)

@@ -110,6 +110,11 @@ func (u stepTurns) placeOf(ref *v1.TurnRef) (p turnPlace) {
 	return p
 }
 
+func (u stepTurns) hasSucceeded(ref *v1.TurnRef) bool {
+	c := u.placeOf(ref).call
+	return c != nil && u.endOf(c) == callDone
+}
+
 // refuseWithheld takes nil for a call that is not stored.
 func (x *call) refuseWithheld(id string, c *wire.CallProgress) *v1.Result {
 	if c.GetEnd() != callRejected {
