@@ -422,7 +422,7 @@ func (a *worker) believe(m *move, got *v1.ClaimResponse) {
 	case m.purpose == v1.Purpose_PURPOSE_ADD:
 		a.added[slot] = true
 	case before == now:
-	case before != nil && m.kind == "room" && before.what == m.what && a.added[slot] && !got.Differs && m.names == nil:
+	case before != nil && m.kind == "room" && before.what == m.what && before.amount == m.amount && a.added[slot] && !got.Differs && m.names == nil:
 		a.lostAddition = true // It asked again for the room that it had been told of, with a night.
 	default:
 		delete(a.added, slot)
