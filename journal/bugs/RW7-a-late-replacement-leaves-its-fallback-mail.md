@@ -9,7 +9,8 @@ The hotel relents. The retry got the room, was told UNMET again, was handed the 
 The book does not say what was unmet, so the two may be unrelated. The retry is then only told what its first attempt was told, and can repeat the call to have it made.
 
 **Too narrow a cure.** The first fix covered only a declined replacement, which left 4 wrong runs of 602,732 at four calls. A room that its budget had refused went the same way, though no menu has such a program.
+A model tester then found a batch of mails whose fallback took the slot of its second item (TG7). The note of a group that is UNMET now has all its slots.
 
 **A wrong cure.** A judge that also runs the program with the replacement asked for twice accepts all such runs. A second reader, a model, found it less strict, so it was not taken.
 
-**Test.** `TestARetryIsNotGrantedACallWhoseFallbackMailHasGone`. Without the fix 8 of its 134 runs are wrong.
+**Test.** `TestProgramsThatLongSweepsFoundEndAsTheyShould`, and the case RW7 of `testdata/scenarios/retrace.txt`.

@@ -66,11 +66,22 @@ func (t rulebook) comesAfterLaterWork(r *v1.ClaimRequest, s *step, place offset)
 // ledToFallback reports whether a call that had no effect may have left a later one UNMET, and another has taken that one's slot.
 // Were it made now, its effect would stand beside the mail that says that there is none. The book does not say what was unmet.
 func (t rulebook) ledToFallback(failed *bookedCall, s *step) bool {
-	return t.env.Level >= wire.StatedLevel && slices.ContainsFunc(s.book.from(failed.place+1), func(early *bookedCall) bool {
-		return early.refused && t.noteOf(early).Refused == v1.Reason_REASON_UNMET &&
-			slices.ContainsFunc(s.book.from(early.place+1), func(later *bookedCall) bool {
-				return later.overlaps(early.region) && !later.isCancel() && !t.hadNoEffect(later)
-			})
+	return t.env.Level >= wire.StatedLevel && slices.ContainsFunc(s.book.all(), func(early *bookedCall) bool {
+		if !early.refused || !s.comesAfter(early, failed) {
+			return false
+		}
+		n := t.noteOf(early)
+		return n.Refused == v1.Reason_REASON_UNMET && t.filledAfter(early.place, regionsIn(n), s)
+	})
+}
+
+// filledAfter reports whether a step has got an effect in one of some slots, since a place. A plain one may not be in its book.
+func (t rulebook) filledAfter(place offset, slots []region, s *step) bool {
+	first, _ := s.place(place)
+	return slices.ContainsFunc(s.book.from(place+1), func(later *bookedCall) bool {
+		return slices.ContainsFunc(slots, later.overlaps) && !later.isCancel() && !t.hadNoEffect(later)
+	}) || len(slots) > 1 && slices.ContainsFunc(s.claims[first:min(len(s.claims), first+callsSearched)], func(e stepClaim) bool {
+		return e.state != void && slices.ContainsFunc(slots, regionOf(t.claimAt(e.at).heldSlot()).overlaps)
 	})
 }
 

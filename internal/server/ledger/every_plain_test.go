@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"cmp"
 	"slices"
-	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -52,22 +51,5 @@ func (w *world) noteOutsideSale(m *move) {
 func (w *world) hasDone(earlier *v1.Need) bool {
 	return slices.ContainsFunc(w.sales, func(sale *providerSale) bool {
 		return sale.stands && sale.kind == earlier.Intent.Kind && (earlier.Key == "" || slices.Contains(sale.followUps, earlier.Key))
-	})
-}
-
-// RW7. These programs are longer than CI's scope. Each is stopped its first call, and so sends the mail that says so.
-func TestARetryIsNotGrantedACallWhoseFallbackMailHasGone(t *testing.T) {
-	const pay, fallback = "payment:card charge visa total replace", "mail:ann unspecified hello 0 refuse plain"
-	var programs [][]*move
-	for _, stopped := range []string{"room book no-suite 900 replace", "room book suite 950 replace budget"} {
-		for _, mail := range []string{"0 refuse plain after=room", "total refuse after=room"} {
-			programs = append(programs, parseMoves(stopped, pay, "mail:ann unspecified welcome "+mail, fallback))
-		}
-	}
-	sweep(t, programs, func(program []*move, found *tally) {
-		for _, past := range menus["plain"].pasts() {
-			s := story{t, plainMoves, past, program}
-			s.judgeRelenting(s.begin().attempt("s", program, failure{}), found)
-		}
 	})
 }
