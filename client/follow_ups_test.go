@@ -42,9 +42,31 @@ func aRepeatedChargeMakesNoRefusedRefundGood(tr *trip) {
 	wantErr(tr, err, client.ErrConflict)
 	tr.perform(a, charge)
 	wantErr(tr, a.Finish(tr.ctx, nil), client.ErrUnmet)
-	refund.Key, refund.Amount = "corrected", 40
+	refund.Amount = 40
+	another := refund
+	another.Key = "the next of a loop"
+	tr.perform(a, another)
+	wantErr(tr, a.Finish(tr.ctx, nil), client.ErrUnmet)
 	tr.perform(a, refund)
 	must(tr, a.Finish(tr.ctx, nil))
+}
+
+func noRefundOrRepeatMakesASecondChargeGood(tr *trip) {
+	charge := tr.a.stay(1, 4)
+	charge.Intent, charge.Purpose, charge.Amount = &client.Intent{Kind: "payment"}, client.Charge, 100
+	second, refund := charge, charge
+	second.Request, second.Amount = []byte("another"), 250
+	refund.Purpose, refund.Key, refund.Amount = client.Refund, "goodwill", 30
+	for range 2 { // The retry is handed the charge and the refund.
+		a := tr.begin(tr.step("pay"))
+		tr.perform(a, charge)
+		_, err := a.Perform(tr.ctx, second)
+		wantErr(tr, err, client.ErrDiffers)
+		for _, e := range []client.Effect{refund, charge} {
+			tr.perform(a, e)
+			wantErr(tr, a.Finish(tr.ctx, nil), client.ErrUnmet)
+		}
+	}
 }
 
 func aNewSaleCorrectsNoRefusedRefund(tr *trip) {
@@ -92,7 +114,6 @@ func aCaptureMakesNoRefusedRefundOrAdditionGood(tr *trip) {
 		wantErr(tr, err, client.ErrConflict)
 		tr.perform(a, capture)
 		wantErr(tr, a.Finish(tr.ctx, nil), client.ErrUnmet)
-		misfit.Key = "second"
 		tr.perform(a, misfit)
 		must(tr, a.Finish(tr.ctx, nil))
 	}

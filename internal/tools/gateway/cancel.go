@@ -55,7 +55,7 @@ func (g *Gateway) cancel(ctx context.Context, routes []*route, q *request, heade
 	if isUnsettled {
 		return refuseForNow("unresolved", "task %q has a call whose outcome is not known yet, and this request may be its cancel. %s", task, repeatLater)
 	}
-	return refuse(http.StatusConflict, "no_such_effect", "task %q has nothing on record whose cancel is exactly this request, which is %q in the gateway's file.%s", task, u.Request, a.sameHeaders())
+	return refuse(http.StatusConflict, "no_such_effect", "task %q has nothing on record whose cancel is exactly this request, headers included. That is %q in the gateway's file.%s", task, u.Request, a.sameHeaders())
 }
 
 func (u *cancel) usesHeader(name string) bool {

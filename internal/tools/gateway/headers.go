@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -30,6 +31,9 @@ var harmlessHeaders = []string{
 	"Traceparent", "Tracestate", "Baggage", "B3", "X-B3-*", "Sentry-Trace", "X-Datadog-*", "X-Amzn-Trace-Id", "X-Envoy-*",
 	"X-Request-Id", "X-Correlation-Id", "X-Stainless-*", "X-Stripe-Client-*",
 }
+
+// idempotencyKey matches the usual names of such a header, as X-Idempotency-Key and PayPal-Request-Id.
+var idempotencyKey = regexp.MustCompile(`Idempoten|Request-Id`)
 
 // methodOverrides would make a request another than its route says.
 var methodOverrides = []string{"X-Http-Method-Override", "X-Http-Method", "X-Method-Override"}
@@ -92,7 +96,7 @@ func (a *api) refuseHeaders(names []string) *reply {
 func (a *api) accountHeaders(call *request) http.Header {
 	header := http.Header{}
 	for name, value := range call.Headers {
-		isPassed := isOwnHeader(name) || isListed(harmlessHeaders, name) || isListed(a.PassHeaders, name) || name == "Idempotency-Key"
+		isPassed := isOwnHeader(name) || isListed(harmlessHeaders, name) || isListed(a.PassHeaders, name) || idempotencyKey.MatchString(name)
 		if !isPassed || slices.Contains(a.StoreHeaders, name) {
 			header.Set(name, value)
 		}

@@ -1,5 +1,7 @@
 """In plain code, one effect answers one call of an attempt."""
 
+import asyncio
+
 import pytest
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.graph import START, MessagesState, StateGraph
@@ -7,6 +9,7 @@ from langgraph.types import Command, interrupt
 
 import intentledger as il
 from intentledger.langgraph import run_graph
+from intentledger.turns import converse
 
 MAIL = il.Intent("email")
 
@@ -41,6 +44,41 @@ def test_the_first_call_does_not_make_the_second_good(ledger, task, send, policy
     send(attempt, "on it", policy)  # Nor does a repeat of it.
     with pytest.raises(il.Unmet):
         attempt.finish()
+
+
+def test_no_refund_or_repeat_makes_a_second_charge_good(client, task, hotel):
+    def pay(attempt, purpose, amount, **more):
+        terms = {"provider": hotel.provider, "request": amount, "amount": amount, "currency": "eur", **more}
+        attempt.perform(il.Intent("payment"), hotel.book, purpose=purpose, **terms)
+
+    for _ in range(2):  # The retry is handed the charge and the refund.
+        attempt = client.begin(task, "pay", takeover=True)
+        pay(attempt, "charge", 100)
+        with pytest.raises(il.Differs):
+            pay(attempt, "charge", 250)
+        pay(attempt, "refund", 30, key="goodwill")
+        pay(attempt, "charge", 100)
+        with pytest.raises(il.Unmet):
+            attempt.finish()
+
+
+def test_a_model_that_ends_its_work_does_not_keep_its_first_call_for_its_second(task, hotel):
+    @il.protect(provider=hotel.provider, intent=lambda: MAIL, name="mail")
+    async def mail(grant, text: str):
+        return hotel.book(grant, text)
+
+    async def work(talk):
+        for text in "on it", "done":
+            await talk.turn([{"id": text, "name": "mail", "args": {"text": text}}])
+
+    async def run():
+        async with il.AsyncLedger() as ledger:
+            await converse(ledger, work, task=task, step="notify", tools=[mail], requires=[])
+
+    for _ in range(2):  # The retry is briefed on the first mail.
+        with pytest.raises(il.Unmet):
+            asyncio.run(run())
+    assert hotel.standing() == ["on it"]
 
 
 def test_a_retry_keeps_one_other_choice_and_no_second(client, task, send):

@@ -151,20 +151,32 @@ test("a retry does not refund what a lower charge has given back", async () => {
 });
 
 for (const purpose of ["refund", "add"] as const) {
-  for (const corrected of [false, true]) {
-    test(`a refused ${purpose} on a hold is ${corrected ? "corrected under another key" : "not made good by the capture"}`, async () => {
+  for (const key of [undefined, "first", "second"]) {
+    test(`a refused ${purpose} on a hold is made good only under its own key (${key ?? "only a capture"})`, async () => {
       const { step, stay } = await trip();
       const sale = { ...stay, ...charging, amount: 300 };
       const run = ledger.run(step, async (a) => {
         await a.perform({ ...sale, purpose: "hold" });
         await assert.rejects(a.perform({ ...sale, purpose, key: "first", amount: 80 }), { code: "conflict" });
         await a.perform({ ...sale, purpose: "capture" });
-        if (corrected) await a.perform({ ...sale, purpose, key: "second", amount: 80 });
+        if (key) await a.perform({ ...sale, purpose, key, amount: 80 });
       });
-      await (corrected ? run : assert.rejects(run, { code: "unmet" }));
+      await (key === "first" ? run : assert.rejects(run, { code: "unmet" }));
     });
   }
 }
+
+test("no refund or repeat makes a second charge good", async () => {
+  const { step, stay } = await trip();
+  const charge = { ...stay, ...charging, amount: 100 };
+  async function work(a: Attempt) {
+    await a.perform(charge);
+    await assert.rejects(a.perform({ ...charge, request: "another", amount: 250 }), { code: "differs" });
+    await a.perform({ ...charge, purpose: "refund", key: "goodwill", amount: 30 });
+    await a.perform(charge);
+  }
+  for (const delivery of [1, 2]) await assert.rejects(ledger.run(step, work), { code: "unmet" }, `delivery ${delivery}`);
+});
 
 test("a repeated hold makes no refused refund good, though its sale has had another", async () => {
   const { step, stay } = await trip();
