@@ -8,3 +8,5 @@ The refund counted as a later success in that slot. So did a repeat of the first
 **Fix.** An effect that has answered another call is known by its sale. Neither a repeat nor giving money back makes the second call good. It is in the SDKs, since only they know which calls were this attempt's.
 
 **Test.** `noRefundOrRepeatMakesASecondChargeGood` in client, and its twins in `test_keep.py` and `approvals.test.ts`.
+
+**A wider cure,** 8b755474, had the ledger take no refund for any failed call. By its code that also refuses a refund which corrects one whose key was taken, so it was taken out.

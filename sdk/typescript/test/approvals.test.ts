@@ -121,7 +121,7 @@ test("a repeated charge makes no refused refund good, but a corrected refund doe
   const work = (corrects: boolean) => async (a: Attempt) => {
     await a.perform(sale);
     await assert.rejects(a.perform({ ...sale, purpose: "refund", key: "too much", amount: 400 }), { code: "conflict" });
-    await a.perform(corrects ? { ...sale, purpose: "refund", key: "corrected", amount: 40 } : sale);
+    await a.perform(corrects ? { ...sale, purpose: "refund", key: "too much", amount: 40 } : sale);
   };
   await assert.rejects(ledger.run(step, work(false)), { code: "unmet" });
   await ledger.run(step, work(true));
