@@ -6,7 +6,7 @@ import (
 	"context"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // bookStep runs a step of one effect, and returns its token.
@@ -26,7 +26,7 @@ func amendments(receiptBytes int) func(context.Context, *rig, int) (work, error)
 		receipt := randomBytes(receiptBytes)
 		amend := func(ctx context.Context, i int) error {
 			var follows *v1.Follows
-			for turn := range ledger.MaxAmendments + 1 {
+			for turn := range limits.MaxAmendments + 1 {
 				req := &v1.ClaimRequest{Intent: slot(name("guest", i)), Amount: int64(1 + turn), Follows: follows}
 				if follows == nil {
 					req.Terms = &v1.Terms{Purpose: v1.Purpose_PURPOSE_BOOK, Currency: "usd"}
@@ -45,7 +45,7 @@ func amendments(receiptBytes int) func(context.Context, *rig, int) (work, error)
 
 func manyNeeds(ctx context.Context, r *rig, n int) (work, error) {
 	const callers = 100
-	needs := make([]*v1.Need, ledger.MaxNeeds)
+	needs := make([]*v1.Need, limits.MaxNeeds)
 	err := each(ctx, len(needs), gently, func(ctx context.Context, i int) error {
 		token, err := bookStep(ctx, r, i, name("agent", i), &v1.ClaimRequest{Intent: slot(name("guest", i))}, randomBytes(256))
 		needs[i] = &v1.Need{Token: token}

@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -26,7 +27,7 @@ type entry struct {
 // eventsAfter yields a task's history from an event on, or all of it after 0. An error ends it.
 func eventsAfter(ctx context.Context, client *apiclient.Client, task string, after uint64) iter.Seq2[*v1.Event, error] {
 	return func(yield func(*v1.Event, error) bool) {
-		request := &v1.GetHistoryRequest{Task: task, Cursor: after, Limit: ledger.MaxHistoryLimit}
+		request := &v1.GetHistoryRequest{Task: task, Cursor: after, Limit: limits.MaxHistoryLimit}
 		for more := true; more; more = request.Cursor != 0 {
 			page, err := readPage(ctx, client.Review.GetHistory, request)
 			if err != nil {

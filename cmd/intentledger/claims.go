@@ -13,7 +13,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/frontend"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -155,7 +155,7 @@ func worksInDefault(ctx context.Context, client *apiclient.Client) bool {
 func listWaiting(ctx context.Context, client *apiclient.Client, request *v1.ListWaitingRequest, limit uint) (*v1.ListWaitingResponse, error) {
 	list := &v1.ListWaitingResponse{}
 	for more := true; more; more = list.NextCursor != "" && uint(len(list.Claims)) < limit {
-		request.Limit = uint32(min(limit-uint(len(list.Claims)), ledger.MaxWaitingLimit))
+		request.Limit = uint32(min(limit-uint(len(list.Claims)), limits.MaxWaitingLimit))
 		page, err := client.Review.ListWaiting(ctx, request)
 		if err != nil {
 			return nil, err

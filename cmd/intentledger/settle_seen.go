@@ -11,7 +11,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	sdk "intentledger/client"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -114,7 +114,7 @@ func readClaim(ctx context.Context, client *apiclient.Client, task, token string
 		}
 		request.AfterSeq = page.NextSeq
 	}
-	if len(listed.Open) < ledger.MaxListedClaims {
+	if len(listed.Open) < limits.MaxListedClaims {
 		return nil, nil
 	}
 	found, err := client.Review.FindClaim(ctx, &v1.FindClaimRequest{Token: token})

@@ -14,7 +14,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/advice"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -221,7 +221,7 @@ func runTaskHistory(ctx context.Context, args []string) error {
 	}
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		for request := (&v1.GetHistoryRequest{Task: name, NewestFirst: *newestFirst}); left > 0; {
-			request.Limit = uint32(min(left, ledger.MaxHistoryLimit))
+			request.Limit = uint32(min(left, limits.MaxHistoryLimit))
 			page, err := readPage(ctx, client.Review.GetHistory, request)
 			if err != nil {
 				return err

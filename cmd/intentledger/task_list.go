@@ -9,7 +9,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -62,7 +62,7 @@ func runTaskList(ctx context.Context, args []string) error {
 func listTasks(ctx context.Context, client *apiclient.Client, request *v1.ListTasksRequest, limit uint) (*v1.ListTasksResponse, error) {
 	list := &v1.ListTasksResponse{}
 	for more := true; more; more = list.NextCursor != "" && uint(len(list.Tasks)) < limit {
-		request.Limit = uint32(min(limit-uint(len(list.Tasks)), ledger.MaxWaitingLimit))
+		request.Limit = uint32(min(limit-uint(len(list.Tasks)), limits.MaxWaitingLimit))
 		page, err := client.Review.ListTasks(ctx, request)
 		if err != nil {
 			return nil, err

@@ -33,7 +33,7 @@ var nextRelease = []overlay.Edit{
 
 	// The operation that writes it, and the level that it needs.
 	{
-		File: "internal/server/ledger/prepare.go", Old: "int32(r.GetResolution()), v1.Resolution_name)",
+		File: "internal/server/ledger/requests/steps.go", Old: "int32(r.GetResolution()), v1.Resolution_name)",
 		New: "int32(r.GetResolution()), map[int32]string{1: `adopt`, 2: `cancel`, 99: `flag`})",
 	},
 	{

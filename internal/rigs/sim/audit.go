@@ -9,7 +9,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -140,7 +140,7 @@ func (w *world) laggingReplica() string {
 // held to them by what it had just before it shrank.
 func (a *actor) auditTrip(t *trip) {
 	var held []*booking
-	effects := a.do(&v1.ListEffectsRequest{Task: t.task, Limit: ledger.MaxListLimit}).GetListEffects()
+	effects := a.do(&v1.ListEffectsRequest{Task: t.task, Limit: limits.MaxListLimit}).GetListEffects()
 	for _, e := range cmp.Or(effects, a.model.task(t.task).lastEffects).Effects {
 		c := e.Claim
 		b := a.orderOf(c).provider.books[c.Token]

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -146,7 +146,7 @@ func (a *actor) judgeChoresWhileHeld() {
 // reconcile is the operator, who tells the ledger what the providers' books say of a task.
 func (a *actor) reconcile(t *trip) {
 	known := map[string]*v1.Claim{}
-	for _, e := range a.ask(&v1.ListEffectsRequest{Task: t.task, Limit: ledger.MaxListLimit}).GetListEffects().GetEffects() {
+	for _, e := range a.ask(&v1.ListEffectsRequest{Task: t.task, Limit: limits.MaxListLimit}).GetListEffects().GetEffects() {
 		known[e.Claim.Token] = e.Claim
 	}
 	for _, c := range a.ask(&v1.GetTaskRequest{Task: t.task}).GetGetTask().GetOpen() {

@@ -6,6 +6,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/accounts/records"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -69,7 +70,7 @@ func (d *Desk) Slots(namespace string, r *v1.GetSlotsRequest) *v1.GetSlotsRespon
 	response := &v1.GetSlotsResponse{}
 	span := ledger.Place{Account: wire.SlotAccount(r.Kind, r.Subject), From: r.GetFrom(), To: r.GetTo()}
 	for h := range d.book.overlapping(lineName{ledger.Key{Namespace: namespace}, span}) {
-		if response.Holders = append(response.Holders, h.show()); len(response.Holders) == ledger.DefaultListLimit {
+		if response.Holders = append(response.Holders, h.show()); len(response.Holders) == limits.DefaultListLimit {
 			break
 		}
 	}

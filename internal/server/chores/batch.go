@@ -6,6 +6,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 )
 
 const (
@@ -112,7 +113,7 @@ func (q *Queue) join(c *chore, b *batch, until time.Duration) {
 }
 
 func (q *Queue) timeout() time.Duration {
-	return millis(cmp.Or(q.settings().GetChoreTimeoutMs(), ledger.DefaultChoreTimeoutMs))
+	return millis(cmp.Or(q.settings().GetChoreTimeoutMs(), limits.DefaultChoreTimeoutMs))
 }
 
 // outAs returns the chore that is out under an id, if one is.

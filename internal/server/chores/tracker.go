@@ -9,6 +9,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -109,7 +110,7 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 		d.beginWatch(now, elapsed(c.MovedAtMs, unixMs), t.term)
 		t.rest(now, d, d.nextRecheck(now))
 	case jobPending:
-		d.firstCheck = millis(cmp.Or(t.src.Settings(l.provider).GetPendingCheckMs(), ledger.DefaultPendingCheckMs))
+		d.firstCheck = millis(cmp.Or(t.src.Settings(l.provider).GetPendingCheckMs(), limits.DefaultPendingCheckMs))
 		t.sleep(d, now+max(d.firstCheck-elapsed(c.MovedAtMs, unixMs), 0))
 	default:
 		t.wake(now, d)

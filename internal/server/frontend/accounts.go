@@ -11,6 +11,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
+	ledgerlimits "intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -90,7 +91,7 @@ func (v reviewService) GetSlots(ctx context.Context, r *v1.GetSlotsRequest) (*v1
 // checkAccounts refuses a person's import that names an unknown account, or one in another currency. The
 // import itself asks no account. An observer's call has been made, and nobody is there to correct it.
 func (v reviewService) checkAccounts(ctx context.Context, r *v1.ImportRequest) error {
-	if r.Observed || len(r.Accounts) > ledger.MaxAccounts {
+	if r.Observed || len(r.Accounts) > ledgerlimits.MaxAccounts {
 		return nil
 	}
 	for _, name := range r.Accounts {

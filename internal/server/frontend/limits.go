@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"intentledger/internal/server/budget"
-	"intentledger/internal/server/ledger"
 )
 
 // Every limit on clients is in this file, and listed in docs/api.md. Limits on the fields
@@ -18,7 +17,7 @@ const (
 // Limits on one message.
 const (
 	// maxMessageBytes fits the largest operation, even in base64.
-	maxMessageBytes = ledger.MaxRequestBytes * 3 / 2
+	maxMessageBytes = ledgerlimits.MaxRequestBytes * 3 / 2
 	// maxMessageParts bounds the nested messages and list elements of a request. An empty
 	// one takes 2 bytes to send and up to 200 to hold, so size alone would allow a gigabyte.
 	maxMessageParts = 1 << 17

@@ -6,12 +6,12 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
 func (v reviewService) ListCalls(ctx context.Context, r *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
-	if refused := ledger.PrepareListCalls(r); refused != nil {
+	if refused := requests.PrepareListCalls(r); refused != nil {
 		return nil, connectError(refused)
 	}
 	from, ok := wire.ParseCallsCursor(r.Cursor)
@@ -27,7 +27,7 @@ func (v reviewService) ListCalls(ctx context.Context, r *v1.ListCallsRequest) (*
 }
 
 func (v reviewService) NoteUnplaced(ctx context.Context, r *v1.NoteUnplacedRequest) (*v1.NoteUnplacedResponse, error) {
-	if refused := ledger.PrepareNoteUnplaced(r); refused != nil {
+	if refused := requests.PrepareNoteUnplaced(r); refused != nil {
 		return nil, connectError(refused)
 	}
 	lines := &v1.UnplacedLines{Namespace: requestOf(ctx).who.ledgerNamespace(), Provider: r.Provider, Statement: r.Statement, Lines: r.Lines}

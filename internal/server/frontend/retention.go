@@ -8,7 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -25,7 +25,7 @@ func (v reviewService) GetRetention(ctx context.Context, _ *v1.GetRetentionReque
 // erasure cannot be undone. Set one once you know how long records must be kept. See journal/namespace-retention.md.
 func (v reviewService) SetRetention(ctx context.Context, r *v1.SetRetentionRequest) (*v1.SetRetentionResponse, error) {
 	who := requestOf(ctx).who
-	if refused := ledger.PrepareRetention(r.Retention); refused != nil {
+	if refused := requests.PrepareRetention(r.Retention); refused != nil {
 		return nil, connectError(refused)
 	}
 	stored := &v1.StoredRetention{Namespace: who.ledgerNamespace(), Retention: r.Retention, Version: r.Version}
@@ -38,7 +38,7 @@ func (v reviewService) SetRetention(ctx context.Context, r *v1.SetRetentionReque
 
 func (v reviewService) PreviewRetention(ctx context.Context, r *v1.PreviewRetentionRequest) (*v1.PreviewRetentionResponse, error) {
 	who := requestOf(ctx).who
-	if refused := ledger.PrepareRetention(r.Retention); refused != nil {
+	if refused := requests.PrepareRetention(r.Retention); refused != nil {
 		return nil, connectError(refused)
 	}
 	if r.Retention.PeriodMs == 0 {
@@ -54,7 +54,7 @@ func (v reviewService) PreviewRetention(ctx context.Context, r *v1.PreviewRetent
 
 // restoreRetention leaves a period that an operator has set meanwhile.
 func (b backupService) restoreRetention(ctx context.Context, stored *v1.StoredRetention) error {
-	if !plainName.MatchString(stored.Namespace) || ledger.PrepareRetention(stored.Retention) != nil {
+	if !plainName.MatchString(stored.Namespace) || requests.PrepareRetention(stored.Retention) != nil {
 		return connect.NewError(connect.CodeInvalidArgument, "catalog: a retention needs a namespace and a valid period")
 	}
 	stored.Version = 0

@@ -14,6 +14,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/ledger"
+	ledgerlimits "intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
@@ -101,7 +102,7 @@ func (v reviewService) ListWaiting(ctx context.Context, r *v1.ListWaitingRequest
 		token, task, _ := strings.Cut(rest, ".") // A node of 0.2.0 names no task.
 		sinceMs, sinceErr := strconv.ParseInt(since, 10, 64)
 		taskHash, taskErr := strconv.ParseUint(cmp.Or(task, "0"), 10, 64)
-		if !ok || sinceErr != nil || taskErr != nil || len(token) > ledger.MaxNameBytes {
+		if !ok || sinceErr != nil || taskErr != nil || len(token) > ledgerlimits.MaxNameBytes {
 			return nil, errBadCursor
 		}
 		query.After = &wire.WaitingPlace{SinceMs: sinceMs, Token: token, TaskHash: taskHash}

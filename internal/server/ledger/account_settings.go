@@ -1,14 +1,10 @@
 package ledger
 
 import (
-	"cmp"
-	"math"
-	"slices"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/accounts/calendar"
-	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/server/wire"
 )
 
@@ -16,11 +12,7 @@ import (
 // carry them like any other, and each change keeps its time and its author. The account's counts are not in it.
 const accountsNamespace = "accounts:"
 
-const (
-	MaxAccounts     = 8 // That one claim may name.
-	MaxAccountRules = 64
-	changesShown    = 20
-)
+const changesShown = 20
 
 // SettingsTask names the task that has an account's settings. It is in the account's partition.
 func SettingsTask(namespace, account string) Key {
@@ -92,86 +84,4 @@ func (x *call) refuseSettings(current *v1.SetAccountRequest, format string, args
 		refusal.Version, refusal.Advice = current.Version, "Not done: the account has other settings."
 	}
 	return result
-}
-
-func (c *checker) accountName(field, name string) {
-	c.name(field, name)
-	if strings.HasSuffix(name, "*") || strings.TrimSpace(name) != name {
-		c.fail(field, "is %q; an account's name has no * at its end, and no space at either end", name)
-	}
-}
-
-// accounts returns the names that a claim or an import gives, each once.
-func (c *checker) accounts(names []string, exclusive bool, intent *v1.Intent) []string {
-	each(c, "accounts", names, MaxAccounts, func(name string) { c.accountName("", name) })
-	if exclusive && intent.GetSubject() == "" {
-		c.fail("intent.subject", "is needed with exclusive, such as the traveller whose nights these are")
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-func (c *checker) setAccount(r *v1.SetAccountRequest) {
-	c.accountName("name", r.Name)
-	c.amount("limit", r.Limit)
-	r.Currency, r.TimeZone = c.currency("currency", r.Currency), cmp.Or(strings.TrimSpace(r.TimeZone), "UTC")
-	c.name("currency", r.Currency)
-	c.text("time_zone", r.TimeZone, MaxNameBytes)
-	switch {
-	case !c.ok():
-	case !calendar.KnowsZone(r.TimeZone):
-		c.fail("time_zone", "is %q; it must be a name like Europe/Lisbon", r.TimeZone)
-	case r.Period != v1.Period_PERIOD_UNSPECIFIED:
-		c.enum("period", int32(r.Period), v1.Period_name)
-	case r.TimeZone != "UTC":
-		c.fail("time_zone", "goes only with a period")
-	}
-}
-
-// latestMs is the end of the year 9999.
-const latestMs = 253_402_300_800_000
-
-func (c *checker) unixMs(field string, ms int64) {
-	if ms < 0 || ms >= latestMs {
-		c.fail(field, "is %d; it must be a Unix time in milliseconds", ms)
-	}
-}
-
-func (c *checker) getAccount(r *v1.GetAccountRequest) {
-	c.name("name", r.Name)
-	c.unixMs("at_ms", r.AtMs)
-}
-
-func (c *checker) listAccounts(r *v1.ListAccountsRequest) {
-	const defaultLimit = 100
-	c.text("prefix", r.Prefix, MaxNameBytes)
-	c.text("after", r.After, MaxNameBytes)
-	r.Limit = min(cmp.Or(r.Limit, defaultLimit), DefaultListLimit)
-}
-
-func (c *checker) getSlots(r *v1.GetSlotsRequest) {
-	r.From, r.To = cmp.Or(r.From, new(int64(math.MinInt64))), cmp.Or(r.To, new(int64(math.MaxInt64)))
-	intent := &v1.Intent{Kind: r.Kind, Subject: r.Subject, Span: &v1.Span{From: *r.From, To: *r.To}}
-	c.intent("", intent)
-	c.name("subject", intent.Subject)
-	r.Kind, r.Subject = intent.Kind, intent.Subject
-}
-
-func (c *checker) accountRules(r *v1.SetProviderRequest) {
-	if len(r.GetAccountRules()) > 0 && r.Name != v1.AccountRulesName {
-		c.fail("account_rules", "go only with the name %q", v1.AccountRulesName)
-	}
-	each(c, "account_rules", r.GetAccountRules(), MaxAccountRules, func(rule *v1.AccountRule) {
-		c.text(".provider", rule.GetProvider(), MaxNameBytes)
-		c.text(".kind", rule.GetKind(), MaxNameBytes)
-		c.text(".account", rule.GetAccount(), MaxNameBytes)
-		switch {
-		case rule.GetProvider()+naming.Normalize(rule.GetKind()) == "":
-			c.fail("", "needs a provider or a kind")
-		case rule.Account == "" && !rule.Exclusive:
-			c.fail("", "needs an account, or exclusive")
-		default:
-			rule.Kind = naming.Normalize(rule.Kind)
-		}
-	})
 }

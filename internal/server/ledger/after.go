@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/server/wire"
 )
@@ -35,7 +36,7 @@ func (t rulebook) namedByAfter(earlier *v1.Need) (named []*claim, known bool) {
 		c := t.findClaimByText(earlier.Token)
 		return []*claim{c}, c != nil
 	}
-	holders := slices.DeleteFunc(t.firstHolders(new(slotOf(earlier.Intent)), MaxNeeds), func(c *claim) bool { return c.flags.has(flagWrittenOff) })
+	holders := slices.DeleteFunc(t.firstHolders(new(slotOf(earlier.Intent)), limits.MaxNeeds), func(c *claim) bool { return c.flags.has(flagWrittenOff) })
 	if earlier.Key == "" {
 		return holders, true
 	}

@@ -15,6 +15,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/rigs/anyrequest"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -120,7 +121,7 @@ func TestRandomRequestsCrashNothingAndShareNothing(t *testing.T) {
 				}
 			}
 			r.Describe()
-			r.History(&v1.GetHistoryRequest{Task: key.Name, Limit: ledger.MaxHistoryLimit})
+			r.History(&v1.GetHistoryRequest{Task: key.Name, Limit: limits.MaxHistoryLimit})
 			r.ReplayFeed(nil, 0, 1<<30)
 		})
 	}

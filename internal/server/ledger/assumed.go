@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -60,7 +61,7 @@ func (x *call) assumeOldDoubts() {
 	if x.nextActive(anyInDoubt, oldestFirst.Start(), oldestFirst) == nil {
 		return
 	}
-	for _, c := range take(x.activeClaims(anyInDoubt, oldestFirst), MaxRefusalClaims) {
+	for _, c := range take(x.activeClaims(anyInDoubt, oldestFirst), limits.MaxRefusalClaims) {
 		x.assumeIfOrdered(c, nil)
 	}
 	if len(x.moved) > 0 {
@@ -106,5 +107,5 @@ func awaitsPerson(result *v1.Result) bool {
 
 // mayAwaitPerson looks at a task's oldest claims in doubt.
 func (t rulebook) mayAwaitPerson() bool {
-	return slices.ContainsFunc(take(t.activeClaims(anyInDoubt, oldestFirst), MaxRefusalClaims), func(c *claim) bool { return c.flags.has(flagNoCheck) })
+	return slices.ContainsFunc(take(t.activeClaims(anyInDoubt, oldestFirst), limits.MaxRefusalClaims), func(c *claim) bool { return c.flags.has(flagNoCheck) })
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A balance is all of a sale that decides the money of its next follow-up.
@@ -48,12 +49,12 @@ func (b *balance) noteCapture(call *stated, granted int64) {
 // whyNot is empty if a sale that stands can have a follow-up of an amount.
 func (b *balance) whyNot(terms *v1.Terms, amount int64) string {
 	switch purpose := terms.Purpose; {
-	case !sameCurrency(b.currency, terms.Currency):
+	case !requests.SameCurrency(b.currency, terms.Currency):
 		return fmt.Sprintf("the sale is in %s, and not in %s", b.currency, terms.Currency)
 	case b.amountUnknown:
 		return "the sale's amount is unknown, until a person settles it as EXISTS with one"
 	case (purpose == purposeCapture || purpose == purposeRelease) && !b.isHold:
-		return "the sale is no hold, so there is nothing to " + nameOf(purpose)
+		return "the sale is no hold, so there is nothing to " + requests.PurposeName(purpose)
 	case purpose == purposeCapture && b.netCapture(terms, amount) > b.held:
 		return fmt.Sprintf("%d is more than is held, which is %d", amount, b.held)
 	case purpose == purposeAdd && b.isHold && !b.captured:

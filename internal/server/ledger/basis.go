@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -163,7 +165,7 @@ func (x *call) goOnWatching(c *claim, watched []*claim) ends {
 // watchUnpaid gives a charge a basis with the lineages of those bookings that it leaves unpaid, if there are any.
 func (x *call) watchUnpaid(c *claim, bookings []*claim, b basis) ends {
 	for _, booking := range bookings {
-		if len(b.lineages) < MaxRefusalClaims && booking.state != duplicate && x.leftUnpaidBy(c)(booking) {
+		if len(b.lineages) < limits.MaxRefusalClaims && booking.state != duplicate && x.leftUnpaidBy(c)(booking) {
 			b.lineages = withOffset(b.lineages, x.graph.lineageOf(booking.at))
 		}
 	}
@@ -202,15 +204,15 @@ func (t rulebook) leftUnpaidBy(charge *claim) func(*claim) bool {
 func (t rulebook) paysExactly(c *claim, refunded int64) bool {
 	bases := t.namedNow(c)
 	unclear := func(base *claim) bool {
-		return base.state != committed || base.flags.has(flagPending|flagDisputed|flagAmountUnknown) || !sameCurrency(base.currency(), c.currency())
+		return base.state != committed || base.flags.has(flagPending|flagDisputed|flagAmountUnknown) || !requests.SameCurrency(base.currency(), c.currency())
 	}
 	return !c.flags.has(flagAmountUnknown) && !slices.ContainsFunc(bases, unclear) && c.amount == max(totalOf(bases)-refunded, 0)
 }
 
 // namedNow returns the claims that a claim's needs name, by intent or through their lineages, oldest first.
 func (t rulebook) namedNow(c *claim) []*claim {
-	named := append(take(t.firstNamedByNeeds(c, MaxNeeds), 2*MaxNeeds), t.inPlaceOfLostBases(c)...)
-	return oldestOf(slices.DeleteFunc(named, func(other *claim) bool { return other.at == t.graph.at(c.at).follows }), MaxNeeds)
+	named := append(take(t.firstNamedByNeeds(c, limits.MaxNeeds), 2*limits.MaxNeeds), t.inPlaceOfLostBases(c)...)
+	return oldestOf(slices.DeleteFunc(named, func(other *claim) bool { return other.at == t.graph.at(c.at).follows }), limits.MaxNeeds)
 }
 
 // followLostBases is for a claim that is about to lose bases. It goes on needing the lineages of those that it named by token.
@@ -331,7 +333,7 @@ func (x *call) tellSilentCharges(booking *claim, was *status) {
 	}
 	for _, c := range x.silentChargesFor(booking) {
 		b := x.graph.basisOf(c.at)
-		if len(b.presumed) < MaxRefusalClaims && !slices.Contains(b.presumed, booking.at) {
+		if len(b.presumed) < limits.MaxRefusalClaims && !slices.Contains(b.presumed, booking.at) {
 			b.presumed = withOffset(b.presumed, booking.at)
 			x.noteBasis(x.claimAt(c.at), b)
 		}
@@ -357,8 +359,8 @@ func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
 			scope.subject = ""
 			near = t.holders(&scope)
 		}
-		if len(near) == MaxRefusalClaims {
-			near = t.holdersBut(&scope, MaxNeeds, func(at offset) bool {
+		if len(near) == limits.MaxRefusalClaims {
+			near = t.holdersBut(&scope, limits.MaxNeeds, func(at offset) bool {
 				n := t.graph.at(at)
 				return len(n.needs)+len(n.wants) > 0
 			})

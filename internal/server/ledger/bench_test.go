@@ -13,6 +13,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/storage"
 	"intentledger/internal/server/wire"
 )
@@ -207,13 +208,13 @@ func BenchmarkChanges(b *testing.B) {
 	for name, receipts := range map[string]struct{ rooms, bytes int }{"amend-50": {50, payloadBytes}, "amend-large": {2, 256 << 10}} {
 		b.Run(name, func(b *testing.B) {
 			for range b.N {
-				start(b).amendAll(receipts.rooms, ledger.MaxAmendments, make([]byte, receipts.bytes))
+				start(b).amendAll(receipts.rooms, limits.MaxAmendments, make([]byte, receipts.bytes))
 			}
 		})
 	}
 	b.Run("inherit-10000", func(b *testing.B) {
 		m := start(b)
-		step := m.longStep(ledger.MaxListedClaims).Step
+		step := m.longStep(limits.MaxListedClaims).Step
 		b.ResetTimer()
 		for i := range b.N {
 			m.nowMs += time.Minute.Milliseconds() // So that what the last retry read is soon forgotten.

@@ -7,7 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 )
 
 func night(from, to int64) *v1.Intent {
@@ -94,7 +94,7 @@ func TestAnAttemptHasOnlySoManyCallsUnderWay(t *testing.T) {
 		return &v1.ClaimRequest{Attempt: a, ClaimId: fmt.Sprint(n), Provider: "p", Intent: night(n, n+1)}
 	}
 	var last string
-	for n := range int64(ledger.MaxCallsUnderWay - 1) {
+	for n := range int64(limits.MaxCallsUnderWay - 1) {
 		last = r.must(claim(n)).GetClaim().Claim.Token
 	}
 	expect := func(request any, want connect.Code) {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"math"
 
-	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -135,7 +135,7 @@ const factsSearchedForASuccessor = 2_000
 // holdersOrClaimsSince returns a slot's holders, oldest first. If they are many, it has the first few, and the next that a step claimed after an offset.
 func (t rulebook) holdersOrClaimsSince(wanted *slot, stepName string, since offset) []*claim {
 	holders := t.holders(wanted)
-	if len(holders) < MaxRefusalClaims {
+	if len(holders) < limits.MaxRefusalClaims {
 		return oldestOf(holders, noLimit)
 	}
 	left := factsSearchedForASuccessor
@@ -186,5 +186,3 @@ func (x *call) cancelGone(s *step, c *claim) {
 func (t rulebook) givesUp(s *step, c *claim) bool {
 	return t.graph.at(c.at).vacated && t.cancellerOf(c) == s.name && t.successorOf(c) == nil
 }
-
-func cancels(r *v1.ResolveRequest) bool { return r.Resolution == v1.Resolution_RESOLUTION_CANCEL }

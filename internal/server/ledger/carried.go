@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -23,7 +25,7 @@ func (t rulebook) asLeftBy(s *step, c *claim) *claim {
 
 // effectRepeated returns the effect that a claim is handed with the part that it repeats.
 func (t rulebook) effectRepeated(part *claim, r *v1.ClaimRequest, s *step) *claim {
-	if replaced := part.purpose() != unstated && t.heir(part).cancelledBy != 0 && t.heir(part).cancelledBy < s.began; amends(r) || replaced {
+	if replaced := part.purpose() != unstated && t.heir(part).cancelledBy != 0 && t.heir(part).cancelledBy < s.began; requests.Amends(r) || replaced {
 		return t.asLeftBy(s, part)
 	}
 	return t.heir(part)
@@ -56,7 +58,7 @@ func (t rulebook) carriedAmendments(effect *claim, r *v1.ClaimRequest, v *claimV
 // That shows if the call differs, could replace nothing, or needs earlier work that the retry has yet to come to.
 func (t rulebook) meetsReplacementEarly(r *v1.ClaimRequest, v *claimVerdict) bool {
 	s, first := v.step, t.firstPart(v.claim)
-	if decidesItself(r) || r.Follows != nil || followsUp(r) || !s.mayRepeat(first) || t.replacedBy(first, s) == nil {
+	if decidesItself(r) || r.Follows != nil || requests.FollowsUp(r) || !s.mayRepeat(first) || t.replacedBy(first, s) == nil {
 		return false
 	}
 	onlyKeeps := r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP && t.baseOf(first) != nil
@@ -93,7 +95,7 @@ func (t rulebook) replacedBy(c *claim, s *step) *claim {
 		return base
 	}
 	held := c.heldSlot()
-	for _, old := range slices.Backward(t.cancelledBy(s, MaxListedCancelled, 0)) {
+	for _, old := range slices.Backward(t.cancelledBy(s, limits.MaxListedCancelled, 0)) {
 		if old.at < c.at && old.overlaps(&held) {
 			return old
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // A claim is shown with its chain: the earlier parts of its sale, with their receipts. 100 parts may have 100 MiB of
@@ -11,7 +12,7 @@ import (
 
 // chainOf lists the effects that an amendment has changed, the original first.
 func (t presenter) chainOf(c *claim) []*v1.Amended {
-	return t.chainWith(c, t.asItStands, MaxPayloadBytes)
+	return t.chainWith(c, t.asItStands, limits.MaxPayloadBytes)
 }
 
 func (t presenter) asItStands(base, _ offset) *claim { return t.claimAt(base) }
@@ -21,7 +22,7 @@ func (t presenter) chainForChore(c *claim) []*v1.Amended {
 	if t.graph.amendedBy(c.at) == 0 {
 		return nil
 	}
-	original, room := t.claimAt(t.graph.original(c.at)), MaxPageBytes
+	original, room := t.claimAt(t.graph.original(c.at)), limits.MaxPageBytes
 	for _, alwaysShown := range [...]offset{c.at, c.receipt, original.at, original.receipt} {
 		room -= len(t.payload(alwaysShown))
 	}

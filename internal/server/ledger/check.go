@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger/core"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // This file shows each new fact to package core. guard.go has what follows if that refuses one.
@@ -98,7 +99,7 @@ func (c *claim) goesWithItsNeeds() bool {
 func (t *taskState) holdersForCheck(s *slot, own offset, searchesArchive bool) (holders []core.Claim) {
 	for first := range t.searches(s) {
 		for at := range t.slots.reaching(first, s.from, s.to) {
-			if len(holders) == MaxRefusalClaims {
+			if len(holders) == limits.MaxRefusalClaims {
 				break
 			}
 			if at != own {
@@ -106,7 +107,7 @@ func (t *taskState) holdersForCheck(s *slot, own offset, searchesArchive bool) (
 			}
 		}
 		if searchesArchive {
-			for _, c := range t.archivedHolders(nil, s, first, MaxRefusalClaims, passesNone) {
+			for _, c := range t.archivedHolders(nil, s, first, limits.MaxRefusalClaims, passesNone) {
 				holders = append(holders, t.coreClaim(c))
 			}
 		}

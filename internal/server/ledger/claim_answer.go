@@ -8,6 +8,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/advice"
 	"intentledger/internal/server/ledger/budgets"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // answerClaim words a verdict. r is nil for the cancel or the keep of a turn.
@@ -27,11 +28,11 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	switch {
 	case v.ruling == claimGranted && r.Dry != nil:
 		response.Granted, response.Refunded = !r.Dry.NeedsOnly, x.refundedFor(r, v)
-		response.Needs = x.showList(v.needs, MaxListedClaims, MaxListedPayloadBytes)
+		response.Needs = x.showList(v.needs, limits.MaxListedClaims, limits.MaxListedPayloadBytes)
 	case c.state == claimed:
 		response.Granted, response.Claim, response.Unread = true, x.show(c), c.flags.has(flagUnread)
 		if x.graph != nil {
-			response.Needs = x.showList(x.confirmedNeeds(c), MaxListedClaims, MaxListedPayloadBytes)
+			response.Needs = x.showList(x.confirmedNeeds(c), limits.MaxListedClaims, limits.MaxListedPayloadBytes)
 			response.Cancelled = advice.Summarize(x.showMadeRoom(x.baseOf(c)))
 		}
 	case v.ruling == claimRepeated:
@@ -83,7 +84,7 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.noRoom("decisions", s)
 	case claimTooManyCalls:
 		return x.errorf(connect.CodeResourceExhausted, "an attempt may have %d calls under way; commit or fail some of those of %s/%s first",
-			MaxCallsUnderWay, x.key.Name, s.name)
+			limits.MaxCallsUnderWay, x.key.Name, s.name)
 	case claimSucceeded:
 		result := x.refuse(v1.Reason_REASON_CONFLICT, v.others, "%v, and step %s cancelled it first, so only that step may claim what follows it; "+
 			"to change the outcome, cancel what stands now, in a new step", v.others[0], x.cancellerOf(v.others[0]))
@@ -106,7 +107,7 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	case claimCancelsUnknown:
 		return x.unknownToken(v.unknownToken)
 	case claimGroupNeedsTooMuch:
-		return x.errorf(connect.CodeInvalidArgument, "needs: the claims of a group may need %d effects between them", MaxNeeds)
+		return x.errorf(connect.CodeInvalidArgument, "needs: the claims of a group may need %d effects between them", limits.MaxNeeds)
 	case claimCancelsKept:
 		return x.refuseKept(v.others[0])
 	case claimObjected:

@@ -1,5 +1,7 @@
 package ledger
 
+import "intentledger/internal/server/ledger/limits"
+
 // addCorrections adds the needed effects whose amounts a provider or a person has corrected since the view. Otherwise a
 // yes to a room of 300 would pay the 900 that a webhook has made of it. Within one attempt, priced_on sees to that.
 func (o *objection) addCorrections(t rulebook, s *step, bases []*claim) {
@@ -7,7 +9,7 @@ func (o *objection) addCorrections(t rulebook, s *step, bases []*claim) {
 		return
 	}
 	for _, c := range bases {
-		if at := t.correctionSince(o.view.position, c); at != 0 && !o.view.has(at) && len(o.claims) < MaxRefusalClaims {
+		if at := t.correctionSince(o.view.position, c); at != 0 && !o.view.has(at) && len(o.claims) < limits.MaxRefusalClaims {
 			o.claims, o.shown = append(o.claims, c), append(o.shown, at)
 		}
 	}

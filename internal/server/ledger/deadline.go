@@ -1,13 +1,13 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/clock"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -182,14 +182,14 @@ func (x *call) listIfOverdue(c *claim) {
 // attempt is halfway through making it anew.
 func (t rulebook) mayYetCome(intent *v1.Intent) bool {
 	wanted := slotOf(intent)
-	holders := t.firstHolders(&wanted, MaxNeeds) // If there are more, any of the rest may be such a call.
+	holders := t.firstHolders(&wanted, limits.MaxNeeds) // If there are more, any of the rest may be such a call.
 	undecided := func(c *claim) bool {
 		return c.state.pending() || c.flags.has(flagPending) || c.flags.has(flagDisputed)
 	}
 	madeAnew := func(c *claim) bool {
 		return c.want != notWanted && c.cancelledBy != 0 && t.stepOf(c.cancelledBy).live()
 	}
-	return len(holders) == MaxNeeds || slices.ContainsFunc(holders, undecided) || slices.ContainsFunc(t.lostIn(&wanted), madeAnew) ||
+	return len(holders) == limits.MaxNeeds || slices.ContainsFunc(holders, undecided) || slices.ContainsFunc(t.lostIn(&wanted), madeAnew) ||
 		slices.ContainsFunc(t.latelyGoneFrom(&wanted), madeAnew)
 }
 
@@ -216,26 +216,3 @@ func (t presenter) showDeadline(r *v1.GetTaskResponse) {
 		r.Overdue = rulebook{t}.overdue()
 	}
 }
-
-func (c *checker) deadline(d *v1.Deadline) {
-	if d == nil {
-		return
-	}
-	each(c, "deadline.requires", d.Requires, MaxRequires, func(intent *v1.Intent) { c.intent(": ", intent) })
-	d.Otherwise = cmp.Or(d.Otherwise, v1.Overdue_OVERDUE_LIST)
-	c.enum("deadline.otherwise", int32(d.Otherwise), v1.Overdue_name)
-	switch timed := count(d.AtMs != 0) + count(d.WithinMs != 0); {
-	case len(d.Requires) == 0 && timed > 0:
-		c.fail("deadline", "has a time and requires nothing; name the effects that are due, or leave all empty to remove the deadline")
-	case len(d.Requires) == 0:
-	case timed != 1:
-		c.fail("deadline", "needs one of at_ms and within_ms")
-	case d.WithinMs > MaxRetentionMs:
-		c.fail("deadline.within_ms", "is over 100 years")
-	case d.AtMs != 0 && (d.AtMs < earliestDeadlineMs || d.AtMs > latestDeadlineMs):
-		c.fail("deadline.at_ms", "is not between 2001 and 2286; give Unix time in milliseconds")
-	}
-}
-
-// A time in seconds or in microseconds falls outside these, so it cannot cancel a task at once, or never.
-const earliestDeadlineMs, latestDeadlineMs = 1e12, 1e13

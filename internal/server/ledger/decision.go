@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // A decision is the one that stands for a key. The history has those that it replaced.
@@ -47,12 +48,12 @@ func (s *step) hasRoomFor(decisions []*v1.Decision, revise bool) bool {
 			size += max(0, len(d.Key)+len(d.Value)-old.size)
 		}
 	}
-	return n <= MaxStepDecisions && size <= MaxStepDecisionBytes
+	return n <= limits.MaxStepDecisions && size <= limits.MaxStepDecisionBytes
 }
 
 func (x *call) noRoom(field string, s *step) *v1.Result {
 	return x.errorf(connect.CodeInvalidArgument, "%s would take %s/%s past its limit of %d decisions or %d bytes",
-		field, x.key.Name, s.name, MaxStepDecisions, MaxStepDecisionBytes)
+		field, x.key.Name, s.name, limits.MaxStepDecisions, limits.MaxStepDecisionBytes)
 }
 
 // journal returns the fact of the decision that stands afterwards.

@@ -11,6 +11,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 )
 
 const manyDependents, maxReads = 10_000, 300
@@ -107,7 +108,7 @@ func TestPagesOfStandingEffectsCoverThemAllOnce(t *testing.T) {
 func TestAClaimOrAGroupCannotNeedTooMuch(t *testing.T) {
 	t.Parallel()
 	r := newReplica(t, nil)
-	calendar(r, ledger.MaxNeeds+20)
+	calendar(r, limits.MaxNeeds+20)
 	a := r.begin("pay", "a").Attempt
 	needing := func(id string, from, to, width int64) *v1.ClaimRequest {
 		claim := &v1.ClaimRequest{Attempt: a, ClaimId: id, Provider: "p", Intent: &v1.Intent{Kind: id}}
@@ -126,7 +127,7 @@ func TestAClaimOrAGroupCannotNeedTooMuch(t *testing.T) {
 		}
 	}
 	for _, width := range []int64{20, 1000} {
-		if needs := r.must(needing(fmt.Sprint("most", width), 0, 1000, width)).GetClaim().Needs; len(needs) != ledger.MaxNeeds {
+		if needs := r.must(needing(fmt.Sprint("most", width), 0, 1000, width)).GetClaim().Needs; len(needs) != limits.MaxNeeds {
 			t.Errorf("a grant shows %d needs", len(needs))
 		}
 	}
@@ -136,9 +137,9 @@ func TestTheDecisionsOfAGroupCountTogether(t *testing.T) {
 	t.Parallel()
 	r := newReplica(t, nil)
 	a, group := r.begin("s", "a").Attempt, &v1.ClaimAllRequest{}
-	for member := range int64(ledger.MaxStepDecisions/ledger.MaxClaimDecisions + 1) {
+	for member := range int64(limits.MaxStepDecisions/limits.MaxClaimDecisions + 1) {
 		claim := &v1.ClaimRequest{Attempt: a, ClaimId: fmt.Sprint(member), Provider: "p", Intent: night(member, member+1)}
-		for n := range ledger.MaxClaimDecisions {
+		for n := range limits.MaxClaimDecisions {
 			claim.Decisions = append(claim.Decisions, &v1.Decision{Key: fmt.Sprint(member, "/", n)})
 		}
 		group.Claims = append(group.Claims, claim)
@@ -181,8 +182,8 @@ func TestAGroupWhoseAnswerWouldBeTooLargeIsRefused(t *testing.T) {
 	r := newReplica(t, nil)
 	a, group := r.begin("s", "a").Attempt, &v1.ClaimAllRequest{}
 	base := r.claimKind(a, "hall")
-	r.must(&v1.CommitRequest{Attempt: a, Token: base, Receipt: make([]byte, ledger.MaxPayloadBytes)})
-	for n := range int64(ledger.MaxGroupClaims) {
+	r.must(&v1.CommitRequest{Attempt: a, Token: base, Receipt: make([]byte, limits.MaxPayloadBytes)})
+	for n := range int64(limits.MaxGroupClaims) {
 		group.Claims = append(group.Claims, &v1.ClaimRequest{
 			Attempt: a, ClaimId: fmt.Sprint(n), Provider: "p", Intent: night(n, n+1), Needs: []*v1.Need{{Token: base}},
 		})

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -140,7 +141,7 @@ func (t presenter) listEntries(r *v1.ListEntriesRequest) *v1.Result {
 	if cursor != 0 && (cursor >= t.history.End() || !slices.Contains(t.factsAround(cursor), cursor)) {
 		return wire.Errorf(connect.CodeInvalidArgument, "cursor %d is not from the entries of %s", cursor, t.key.Name)
 	}
-	page, read, room := &v1.ListEntriesResponse{}, 0, MaxPageBytes
+	page, read, room := &v1.ListEntriesResponse{}, 0, limits.MaxPageBytes
 	for at := range t.factsBeyond(cursor, false) {
 		if len(page.Entries) == int(r.Limit) || room <= 0 || read == factsPerEntryPage || read > 0 && t.env.chunks.HasRead(t.env.tuning().PageReads) {
 			page.NextCursor = uint64(cursor)

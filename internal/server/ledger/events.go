@@ -10,6 +10,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -29,10 +30,10 @@ func (t *Task) History(r *v1.GetHistoryRequest) (*v1.GetHistoryResponse, *v1.Res
 	if cursor != 0 && (cursor >= t.history.End() || !slices.Contains(t.factsAround(cursor), cursor)) {
 		return nil, wire.Errorf(connect.CodeInvalidArgument, "cursor %d is not from the history of %s", cursor, t.key.Name)
 	}
-	page, room, read := &v1.GetHistoryResponse{}, MaxHistoryBytes, 0
+	page, room, read := &v1.GetHistoryResponse{}, limits.MaxHistoryBytes, 0
 	past := &hindsight{presenter: t.presenter()}
 	for at := range t.factsBeyond(cursor, r.NewestFirst) {
-		if len(page.Events) == int(r.Limit) || read == 2*MaxHistoryLimit || room <= 0 || read > 0 && t.env.chunks.FetchedBytes() > historyFetchBytes {
+		if len(page.Events) == int(r.Limit) || read == 2*limits.MaxHistoryLimit || room <= 0 || read > 0 && t.env.chunks.FetchedBytes() > historyFetchBytes {
 			page.NextCursor = uint64(cursor)
 			break
 		}

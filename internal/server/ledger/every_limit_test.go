@@ -12,22 +12,22 @@ import (
 const sharedLimit = 800
 
 // limits stands in for the accounts of the exhaustive check: a card, and exclusive slots in which another task has a call that never ends.
-type limits struct {
+type limitBooks struct {
 	used   int64
 	budget int64 // As last set.
 }
 
-func (*limits) AccountSet(string, *v1.SetAccountRequest) {}
+func (*limitBooks) AccountSet(string, *v1.SetAccountRequest) {}
 
-func (*limits) PeriodsBegan(string, string, []*wire.PeriodStart) {}
+func (*limitBooks) PeriodsBegan(string, string, []*wire.PeriodStart) {}
 
-func (l *limits) PositionMoved(_ ledger.Key, place ledger.Place, before, after int64) {
+func (l *limitBooks) PositionMoved(_ ledger.Key, place ledger.Place, before, after int64) {
 	if !place.IsSlot() {
 		l.used += after - before
 	}
 }
 
-func (l *limits) refusal(asks []ledger.Ask) *wire.AccountNo {
+func (l *limitBooks) refusal(asks []ledger.Ask) *wire.AccountNo {
 	used := l.used
 	for i, ask := range asks {
 		if ask.IsSlot() {

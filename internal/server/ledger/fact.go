@@ -5,6 +5,7 @@ import (
 
 	"intentledger/internal/server/ledger/budgets"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -342,7 +343,7 @@ func (t *terms) code(c *codec) {
 	c.Uint(&t.fence)
 	c.Alias(&t.kind)
 	c.Alias(&t.subject)
-	parts := uint8(partSpan*count(t.spanned) | partTrace*count(t.trace != traceID{}))
+	parts := uint8(partSpan*count(t.spanned) | partTrace*count(t.trace != requests.TraceID{}))
 	parts |= uint8(partSpelled*count(t.spelled) | partSpelling*count(t.spelling != 0) | partNeedsToken*count(t.needsToken) | partSeq*count(t.seq != 0))
 	parts |= uint8(partTool*count(t.tool != 0) | partVariant*count(t.variant != 0))
 	c.Byte(&parts)

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -15,7 +17,7 @@ import (
 // cannotCompare reports whether a Begin says too little of its call to tell it from another. It is refused in its first run, and not only once it has finished.
 func (t rulebook) cannotCompare(r *v1.BeginRequest) bool {
 	c := r.Compare
-	return c.GetDry().GetNeedsOnly() && len(c.Request) == 0 && len(r.Input) == 0 && !keeps(c) && !followsUp(c) && !c.StandsAlone && t.env.Level >= wire.StatedLevel
+	return c.GetDry().GetNeedsOnly() && len(c.Request) == 0 && len(r.Input) == 0 && !keeps(c) && !requests.FollowsUp(c) && !c.StandsAlone && t.env.Level >= wire.StatedLevel
 }
 
 func (x *call) refuseUncompared() *v1.Result {
@@ -64,7 +66,7 @@ func (t rulebook) effectsOfOneCall(s *step) (effects []*claim) {
 		}
 	}
 	handed := s.linked(linkRelies)
-	if len(handed) > MaxRefusalClaims {
+	if len(handed) > limits.MaxRefusalClaims {
 		return nil
 	}
 	for _, at := range handed {
@@ -82,7 +84,7 @@ func (t rulebook) answersCall(part *claim, r *v1.ClaimRequest, step string) bool
 		payload = payload || len(r.Request) == 0 && part.provider == r.Provider
 	}
 	payload = payload || t.mayHoldGuesses() || part.origin == importedWithoutRequest
-	if followsUp(r) {
+	if requests.FollowsUp(r) {
 		isOfSale := !t.isForAnotherSale(part, r) && !t.isOtherSale(part, r.OutsideSale)
 		if unpriced { // Its request stands for its amount. A follow-up that is handed another step's may word that otherwise.
 			return isOfSale && part.hasKey(r.Terms) && (payload || part.stepName != step)
@@ -92,7 +94,7 @@ func (t rulebook) answersCall(part *claim, r *v1.ClaimRequest, step string) bool
 	if !t.followsAlike(part, r) || part.stepName == step && r.IfDiffers != v1.IfDiffers_IF_DIFFERS_KEEP && (!t.needsAlike(part, r) || addsStakes(part, r)) {
 		return false
 	}
-	if amends(r) { // Its total and its intent may have been worked out from its own change.
+	if requests.Amends(r) { // Its total and its intent may have been worked out from its own change.
 		return keeps(r) || payload
 	}
 	return part.heldSlot() == slotOf(r.Intent) && (keeps(r) || payload && amount)
@@ -101,7 +103,7 @@ func (t rulebook) answersCall(part *claim, r *v1.ClaimRequest, step string) bool
 // followsAlike is false if a claim would change an effect that a part has left alone. A job that looks up what stands names the part itself, or its successor.
 func (t rulebook) followsAlike(part *claim, r *v1.ClaimRequest) bool {
 	named := t.findClaimByText(r.Follows.GetToken())
-	return named == nil || t.graph.lineageOf(named.at) == t.graph.lineageOf(part.at) || !amends(r) && !t.heir(named).state.holds()
+	return named == nil || t.graph.lineageOf(named.at) == t.graph.lineageOf(part.at) || !requests.Amends(r) && !t.heir(named).state.holds()
 }
 
 // needsAlike reports whether a claim's needs would have named the effects that a part was made for. It is true if either has none.
@@ -121,7 +123,7 @@ func (t rulebook) needsAlike(part *claim, r *v1.ClaimRequest) bool {
 		meant := []*claim{t.findClaimByText(need.Token)}
 		if need.Intent != nil { // What has been booked since is no sign of another job.
 			wanted := slotOf(need.Intent)
-			meant = slices.DeleteFunc(slices.Concat(had, t.firstHolders(&wanted, MaxNeeds)), func(c *claim) bool {
+			meant = slices.DeleteFunc(slices.Concat(had, t.firstHolders(&wanted, limits.MaxNeeds)), func(c *claim) bool {
 				return !c.overlaps(&wanted) || c.commitSeq == 0 || c.commitSeq >= part.commitSeq || c.at >= part.at || c.at == t.graph.at(part.at).follows
 			})
 		}

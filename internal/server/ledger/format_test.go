@@ -12,6 +12,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/ledger/taskstore"
 )
 
@@ -63,7 +64,7 @@ func keyInFormat2(old []byte) []byte {
 // tokensInFormat1 gives each name the token that the fixture has for the same claim. The two
 // formats' tokens differ only in their last six characters.
 func tokensInFormat1(old *ledger.Task, tokens map[string]string) map[string]string {
-	page, _ := old.History(&v1.GetHistoryRequest{Limit: ledger.MaxHistoryLimit})
+	page, _ := old.History(&v1.GetHistoryRequest{Limit: limits.MaxHistoryLimit})
 	stored := map[string]string{}
 	for name, token := range tokens {
 		for _, e := range page.Events {
@@ -173,6 +174,6 @@ var tokenTail = regexp.MustCompile(`\b([A-Z2-7]{14})[A-Z2-7]{6}\b`)
 
 // toldHistory is every event, without the part of tokens in which the formats differ.
 func toldHistory(t *ledger.Task) string {
-	page, refusal := t.History(&v1.GetHistoryRequest{Limit: ledger.MaxHistoryLimit})
+	page, refusal := t.History(&v1.GetHistoryRequest{Limit: limits.MaxHistoryLimit})
 	return tokenTail.ReplaceAllString(fmt.Sprint(page, refusal), "$1")
 }

@@ -3,17 +3,20 @@ package ledger
 import (
 	"cmp"
 	"slices"
+
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A view that outgrows its text must forget something. It forgets what its caller has seen, never that
 // something is unseen. So the worst that follows is a needless STALE.
 
 // keptKnown is what is left of a full view. The rest is room for two refusals.
-const keptKnown = maxKnown - 2*MaxRefusalClaims
+const keptKnown = requests.MaxKnown - 2*limits.MaxRefusalClaims
 
 // shortened returns a view that fits its text, and shows no more than the given one.
 func (t rulebook) shortened(v view) view {
-	if len(v.known) <= maxKnown {
+	if len(v.known) <= requests.MaxKnown {
 		return v
 	}
 	known := slices.Insert(v.known, 0, v.position)
@@ -23,7 +26,7 @@ func (t rulebook) shortened(v view) view {
 // afterRefusal is shortened for a refusal that showed so many claims. A caller who has more to be shown
 // than a view holds would be refused for ever. It has been told to read the task again, so it moves to the present.
 func (t rulebook) afterRefusal(v view, shown int) view {
-	if len(v.known) > maxKnown && shown == MaxRefusalClaims {
+	if len(v.known) > requests.MaxKnown && shown == limits.MaxRefusalClaims {
 		return view{position: t.history.End()}
 	}
 	return t.shortened(v)
@@ -31,7 +34,7 @@ func (t rulebook) afterRefusal(v view, shown int) view {
 
 // maxEffectsRead bounds the search for what a view lacks. A view that is further behind stays where it
 // is, and so does any while a call is open.
-const maxEffectsRead = 4 * maxKnown
+const maxEffectsRead = 4 * requests.MaxKnown
 
 // seenUpTo returns a position before every effect and change that a view lacks, and before their attempts.
 func (t rulebook) seenUpTo(v view) offset {

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // maxKnown is how many attempts and changes a view can name.
@@ -89,7 +89,7 @@ func TestASessionCatchesUpOnMoreThanAViewHolds(t *testing.T) {
 	}
 	refusals := 0
 	for ; !strings.HasPrefix(s.pay("mine"), "granted"); refusals++ {
-		if refusals > 2*maxKnown/ledger.MaxRefusalClaims {
+		if refusals > 2*maxKnown/limits.MaxRefusalClaims {
 			t.Fatal("the payment is refused for ever")
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/core"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -142,7 +143,7 @@ func (t *Task) listFault(cmd *wire.Command, fault error, unixMs int64) *v1.Resul
 func reportInWords(r *v1.ReportRequest) string {
 	words := fmt.Sprintf("%v for %s", r.Outcome, r.Token)
 	if r.Terms != nil {
-		words += fmt.Sprintf(", of the %s with the key %q", nameOf(r.Terms.Purpose), r.Terms.Key)
+		words += fmt.Sprintf(", of the %s with the key %q", requests.PurposeName(r.Terms.Purpose), r.Terms.Key)
 	}
 	if r.Amount != nil {
 		words += fmt.Sprintf(", with the amount %d", *r.Amount)

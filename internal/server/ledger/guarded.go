@@ -7,6 +7,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -46,7 +48,7 @@ func (u stepTurns) usesAnothersYes(approved []*wire.CallTerms, now *wire.CallTer
 		return false
 	}
 	isUsed := func(then *wire.CallTerms) bool { return u.cameBack(then) || u.wasMade(then, u.resumed()) }
-	mayHaveAsked, mayCostAnything := r.Guard == v1.Guard_GUARD_PASSED, r.Amount == 0 && !r.AmountIsZero && r.Terms != nil && !followsUp(r)
+	mayHaveAsked, mayCostAnything := r.Guard == v1.Guard_GUARD_PASSED, r.Amount == 0 && !r.AmountIsZero && r.Terms != nil && !requests.FollowsUp(r)
 	anyUsed := mayHaveAsked && slices.ContainsFunc(approved, isUsed)
 	return slices.ContainsFunc(approved, func(then *wire.CallTerms) bool {
 		likePriced := then.Amount != nil && then.Money.GetCurrency() == now.Money.GetCurrency()
@@ -69,8 +71,8 @@ func sizeOf(terms *wire.CallTerms) uint64 { return uint64(max(terms.GetAmount(),
 
 // competes reports whether two calls would open a sale in overlapping slots, or make the same follow-up there.
 func competes(a, b *wire.CallTerms) bool {
-	bothOpen := !isFollowUp(a.Money.GetPurpose()) && !isFollowUp(b.Money.GetPurpose())
-	return new(slotOf(a.Unmade.Intent)).overlaps(new(slotOf(b.Unmade.Intent))) && (bothOpen || samePart(a.Money, b.Money))
+	bothOpen := !requests.IsFollowUp(a.Money.GetPurpose()) && !requests.IsFollowUp(b.Money.GetPurpose())
+	return requests.Overlap(a.Unmade.Intent, b.Unmade.Intent) && (bothOpen || samePart(a.Money, b.Money))
 }
 
 // wasTried reports whether one of the step's latest grants had these terms, and came to nothing. Code that asked about
@@ -111,7 +113,7 @@ func (x *call) alsoAsk(s *step, q *question, calls []*v1.TurnCall) {
 	added := slices.DeleteFunc(x.turnsOf(s).pausedTerms(calls), func(now *wire.CallTerms) bool {
 		return now.Id != "" || now.Unmade == nil || slices.ContainsFunc(q.termsFor(""), func(then *wire.CallTerms) bool { return sameAsk(then, now) })
 	})
-	if len(added) > 0 && len(q.Calls)+len(added) <= MaxCallOutcomes {
+	if len(added) > 0 && len(q.Calls)+len(added) <= limits.MaxCallOutcomes {
 		told := callsMoved(q.At)
 		told.GetMoved().AlsoAsked = added
 		x.recordTurn(s, told)

@@ -10,6 +10,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // A heavyTrip is large in each way that a request can multiply.
@@ -51,12 +52,12 @@ func newHeavyTrip(t *testing.T) *heavyTrip {
 	a := h.begin("seats", "first").Attempt
 	h.seats = many(heavySeats, func(i int) string { return h.book(a, &v1.ClaimRequest{Intent: numbered("seat", i)}, nil) })
 	a = h.begin("others", "first").Attempt
-	h.rooms = many(ledger.MaxNeeds, func(i int) string { return h.book(a, &v1.ClaimRequest{Intent: numbered("room", i)}, nil) })
+	h.rooms = many(limits.MaxNeeds, func(i int) string { return h.book(a, &v1.ClaimRequest{Intent: numbered("room", i)}, nil) })
 	h.scans = many(heavyScans, func(i int) string {
-		return h.book(a, &v1.ClaimRequest{Intent: numbered("scan", i)}, bytes.Repeat([]byte{byte(i)}, ledger.MaxPayloadBytes))
+		return h.book(a, &v1.ClaimRequest{Intent: numbered("scan", i)}, bytes.Repeat([]byte{byte(i)}, limits.MaxPayloadBytes))
 	})
 	h.amended = h.book(a, &v1.ClaimRequest{Intent: numbered("car", 0)}, nil)
-	for i := range ledger.MaxAmendments {
+	for i := range limits.MaxAmendments {
 		follows := &v1.Follows{Token: h.amended, How: v1.Succession_SUCCESSION_AMEND}
 		h.amended = h.book(a, &v1.ClaimRequest{Intent: numbered("car", 0), Follows: follows, Request: fmt.Append(nil, i)}, make([]byte, 100<<10))
 	}
@@ -74,7 +75,7 @@ func longViews(number func(view, place int) int) string {
 }
 
 func fullTurn(a *v1.Attempt, seen string, claim func(i int) *v1.ClaimRequest) *v1.CheckTurnRequest {
-	return &v1.CheckTurnRequest{Attempt: a, Seen: seen, Calls: many(ledger.MaxTurnCalls, func(i int) *v1.TurnCall {
+	return &v1.CheckTurnRequest{Attempt: a, Seen: seen, Calls: many(limits.MaxTurnCalls, func(i int) *v1.TurnCall {
 		r := claim(i)
 		r.Provider = "p"
 		return &v1.TurnCall{Id: fmt.Sprint(i), Claim: r}
@@ -82,10 +83,10 @@ func fullTurn(a *v1.Attempt, seen string, claim func(i int) *v1.ClaimRequest) *v
 }
 
 func fullGroup(a *v1.Attempt, claim func(i int) *v1.ClaimRequest) *v1.ClaimAllRequest {
-	return &v1.ClaimAllRequest{Claims: many(ledger.MaxGroupClaims, func(i int) *v1.ClaimRequest {
+	return &v1.ClaimAllRequest{Claims: many(limits.MaxGroupClaims, func(i int) *v1.ClaimRequest {
 		r := claim(i)
 		r.Attempt, r.Provider, r.ClaimId = a, "p", fmt.Sprint(r.Intent.Kind, i)
-		if i == ledger.MaxGroupClaims-1 {
+		if i == limits.MaxGroupClaims-1 {
 			r.Budget = "unknown" // So that all are judged, and none is granted.
 		}
 		return r
@@ -101,11 +102,11 @@ func (h *heavyTrip) requests() map[string]any {
 	}
 	oneRoom := needing(&v1.Need{Token: h.rooms[0]})
 	failedBefore := func(failed func(i int) *v1.CallOutcome, success func(i int) string) *v1.FinishRequest {
-		const half = ledger.MaxCallOutcomes / 2
+		const half = limits.MaxCallOutcomes / 2
 		later := many(half, func(i int) *v1.CallOutcome { return &v1.CallOutcome{End: v1.CallEnd_CALL_END_KEPT, Token: success(i)} })
 		return &v1.FinishRequest{Attempt: h.payer, Calls: append(many(half, failed), later...)}
 	}
-	firstCar := h.list(heavySeats+ledger.MaxNeeds+heavyScans, 1).Effects[0].Claim.Token
+	firstCar := h.list(heavySeats+limits.MaxNeeds+heavyScans, 1).Effects[0].Claim.Token
 	return map[string]any{
 		"a turn on two long views by turns": fullTurn(h.payer, longViews(func(view, place int) int { return 1<<20 + 300*(view%2) + place }), oneRoom),
 		"a turn on views that all differ":   fullTurn(h.payer, longViews(func(view, place int) int { return 1<<20 + 256*view + place }), oneRoom),
@@ -132,8 +133,8 @@ func (h *heavyTrip) requests() map[string]any {
 			})
 			return &v1.ClaimRequest{Intent: numbered("mail", i), Dry: &v1.DryRun{Beside: beside}}
 		}),
-		"a turn that cancels and keeps": &v1.CheckTurnRequest{Attempt: h.retry, Calls: many(ledger.MaxTurnCalls, func(i int) *v1.TurnCall {
-			return []*v1.TurnCall{{Cancel: h.seats[i]}, {Keep: h.amended}, {Claim: &v1.ClaimRequest{Provider: "p", Intent: numbered("seat", -i)}}}[i*3/ledger.MaxTurnCalls]
+		"a turn that cancels and keeps": &v1.CheckTurnRequest{Attempt: h.retry, Calls: many(limits.MaxTurnCalls, func(i int) *v1.TurnCall {
+			return []*v1.TurnCall{{Cancel: h.seats[i]}, {Keep: h.amended}, {Claim: &v1.ClaimRequest{Provider: "p", Intent: numbered("seat", -i)}}}[i*3/limits.MaxTurnCalls]
 		})},
 		"a group on long views": fullGroup(h.payer, func(i int) *v1.ClaimRequest {
 			r := oneRoom(i)
@@ -145,13 +146,13 @@ func (h *heavyTrip) requests() map[string]any {
 		}),
 		"a claim that needs a long chain many times": &v1.ClaimRequest{
 			Attempt: h.payer, ClaimId: "chain", Provider: "p", Intent: numbered("payment", 0), Terms: aCharge(), Dry: &v1.DryRun{},
-			Needs: many(ledger.MaxNeeds, func(int) *v1.Need { return &v1.Need{Token: firstCar} }),
+			Needs: many(limits.MaxNeeds, func(int) *v1.Need { return &v1.Need{Token: firstCar} }),
 		},
-		"a finish that requires seats many times": &v1.FinishRequest{Attempt: h.payer, Requires: many(ledger.MaxRequires, func(i int) *v1.Intent {
+		"a finish that requires seats many times": &v1.FinishRequest{Attempt: h.payer, Requires: many(limits.MaxRequires, func(i int) *v1.Intent {
 			return &v1.Intent{Kind: []string{"none", "seat"}[min(i, 1)], Span: &v1.Span{From: int64(i), To: 1 << 40}}
 		})},
 		"a finish after many failures": failedBefore(func(i int) *v1.CallOutcome {
-			return &v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: numbered("room", -1-i), InTheWay: h.seats[:ledger.MaxRefusalClaims]}
+			return &v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: numbered("room", -1-i), InTheWay: h.seats[:limits.MaxRefusalClaims]}
 		}, func(i int) string { return h.rooms[i] }),
 		"a finish after many failures beside a long chain": failedBefore(func(i int) *v1.CallOutcome {
 			return &v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: numbered("car", -1-i)}
@@ -163,7 +164,7 @@ func (h *heavyTrip) requests() map[string]any {
 			return &v1.CallOutcome{End: v1.CallEnd_CALL_END_FAILED, Intent: []*v1.Intent{{Kind: "none"}, {Kind: "room"}}[min(i, 1)], InTheWay: h.rooms[:1]}
 		}, func(int) string { return h.rooms[0] }),
 		"a repeated begin that inherits all seats": &v1.BeginRequest{Task: key.Name, Step: "seats", AttemptId: "second", Resumes: longViews(func(view, place int) int { return 1<<20 + 256*view + place })},
-		"the longest list":                         &v1.ListEffectsRequest{Task: key.Name, Limit: ledger.MaxListLimit},
+		"the longest list":                         &v1.ListEffectsRequest{Task: key.Name, Limit: limits.MaxListLimit},
 		"what stands":                              &v1.GetStandingRequest{Task: key.Name},
 		"the task":                                 &v1.GetTaskRequest{Task: key.Name},
 	}
@@ -196,19 +197,19 @@ func TestATurnMayNeedAsMuchAsItsLimitAndNoMore(t *testing.T) {
 	t.Parallel()
 	h := &heavyTrip{replica: newReplica(t, nil)}
 	a := h.begin("s", "a").Attempt
-	for i := range ledger.MaxNeeds {
+	for i := range limits.MaxNeeds {
 		h.book(a, &v1.ClaimRequest{Intent: numbered("seat", i)}, nil)
 	}
 	turn := fullTurn(a, "", func(i int) *v1.ClaimRequest {
 		return &v1.ClaimRequest{Intent: numbered("payment", i), Terms: aCharge(), Needs: []*v1.Need{{Intent: &v1.Intent{Kind: "seat"}}}}
 	})
-	const fitting = ledger.MaxTurnNeeds / ledger.MaxNeeds
+	const fitting = ledger.MaxTurnNeeds / limits.MaxNeeds
 	turn.Calls = turn.Calls[:fitting+1]
 	if failure := h.run(turn).GetError(); !strings.Contains(failure.GetMessage(), "send fewer") {
 		t.Errorf("a turn past the limit fails with %v", failure)
 	}
 	turn.Calls = turn.Calls[:fitting]
-	if answer := h.must(turn).GetCheckTurn(); !answer.Passes || len(answer.Verdicts[fitting-1].Answer.Needs) != ledger.MaxNeeds {
+	if answer := h.must(turn).GetCheckTurn(); !answer.Passes || len(answer.Verdicts[fitting-1].Answer.Needs) != limits.MaxNeeds {
 		t.Error("a turn at the limit is not shown all that it needs")
 	}
 }

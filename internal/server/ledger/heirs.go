@@ -1,5 +1,7 @@
 package ledger
 
+import "intentledger/internal/server/ledger/limits"
+
 // Another step may amend an unfinished step's effect and change neither its amount nor its intent, as the capture of a hold does.
 // The effect is still the first step's work, so its retry inherits what stands and must account for that. The attempt
 // keeps the last of its own parts among its linkAtOdds, and that part's entry says whether it has.
@@ -29,7 +31,7 @@ func (t rulebook) amendedByOther(s *step, part offset) bool {
 // inheritedHeirs returns the first such effects of a step's attempt that stand: all, or only those that it owes.
 func (t rulebook) inheritedHeirs(s *step, onlyOwed bool) (heirs []*claim) {
 	for _, at := range s.linked(linkAtOdds) {
-		if !t.amendedByOther(s, at) || onlyOwed && s.entry(at).accounted || len(heirs) == MaxListedClaims {
+		if !t.amendedByOther(s, at) || onlyOwed && s.entry(at).accounted || len(heirs) == limits.MaxListedClaims {
 			continue
 		}
 		if heir := t.unchangedHeir(t.claimAt(at)); heir.state == committed && s.entry(heir.at) == nil && !hasClaim(heirs, heir) {

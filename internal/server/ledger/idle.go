@@ -2,12 +2,10 @@ package ledger
 
 import (
 	"math"
-	"slices"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/clock"
-	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/server/wire"
 )
 
@@ -16,8 +14,6 @@ import (
 // ended, and does nothing if the task has changed since.
 
 const (
-	// MaxSpanUnits bounds the kinds that a Retention names.
-	MaxSpanUnits = 32
 	// idleActor is who closes such a task.
 	idleActor = "retention"
 
@@ -155,28 +151,4 @@ func BornAtMs(firstChunk []byte) int64 {
 	var born fact
 	born.code(&codec{Buf: firstChunk, Reading: true})
 	return born.ms
-}
-
-// PrepareRetention validates a setting, and normalizes its kinds.
-func PrepareRetention(r *v1.Retention) *v1.Error {
-	var c checker
-	switch {
-	case r == nil:
-		c.fail("retention", "is missing; give a period_ms of 0 to keep every task")
-		return c.err()
-	case r.PeriodMs > MaxRetentionMs:
-		c.fail("retention.period_ms", "is over 100 years")
-	}
-	each(&c, "retention.spans", r.Spans, MaxSpanUnits, func(k *v1.KindUnit) {
-		k.Kind = naming.Normalize(k.Kind)
-		c.name(".kind", k.Kind)
-		c.enum(".unit", int32(k.Unit), v1.SpanUnit_name)
-	})
-	slices.SortFunc(r.Spans, func(a, b *v1.KindUnit) int { return strings.Compare(a.Kind, b.Kind) })
-	for i := 1; i < len(r.Spans); i++ {
-		if r.Spans[i].Kind == r.Spans[i-1].Kind {
-			c.fail("retention.spans", "names the kind %q twice", r.Spans[i].Kind)
-		}
-	}
-	return c.err()
 }

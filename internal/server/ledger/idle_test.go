@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
@@ -25,7 +26,7 @@ func (r *replica) idleAfter(days int64, gaps ...*wire.TimeGap) ledger.Idleness {
 	month := &v1.Retention{PeriodMs: 30 * dayMs, Spans: []*v1.KindUnit{
 		{Kind: " Seats", Unit: v1.SpanUnit_SPAN_UNIT_NO_TIME}, {Kind: "meeting", Unit: v1.SpanUnit_SPAN_UNIT_MINUTES},
 	}}
-	if err := ledger.PrepareRetention(month); err != nil {
+	if err := requests.PrepareRetention(month); err != nil {
 		r.tb.Fatal(err)
 	}
 	return ledger.ExamineIdle(r.store, key, month, &wire.SeenTime{NowMs: r.nowMs + days*dayMs, Gaps: gaps})

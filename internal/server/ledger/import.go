@@ -9,6 +9,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
@@ -16,7 +18,7 @@ import (
 // importEffect records an effect that was made outside the ledger, as the one claim of an attempt
 // that begins and ends in this write. So the step's next attempt inherits it like any other.
 func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
-	if isFollowUp(r.Terms.GetPurpose()) && !r.Observed {
+	if requests.IsFollowUp(r.Terms.GetPurpose()) && !r.Observed {
 		return x.importPart(r)
 	}
 	if x.closure != nil {
@@ -28,10 +30,10 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 		return x.refuseBadToken()
 	}
 	known := x.findClaim(k)
-	if x.answer && asksForVerdict(r) {
+	if x.answer && requests.AsksForVerdict(r) {
 		x.verdict = x.verdictOnObserved(r, known)
 	}
-	switch observed := asksForVerdict(r); {
+	switch observed := requests.AsksForVerdict(r); {
 	case observed && known == nil:
 		return x.importObserved(r, k)
 	case observed && known.imported() && known.provider == r.Provider:
@@ -48,7 +50,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if base == nil && r.Follows != nil {
 		return refusal
 	}
-	if b := x.budgets.Find(r.Budget); b != nil && !sameCurrency(b.Currency, r.Terms.GetCurrency()) {
+	if b := x.budgets.Find(r.Budget); b != nil && !requests.SameCurrency(b.Currency, r.Terms.GetCurrency()) {
 		return x.refuse(v1.Reason_REASON_CONFLICT, nil, "%s", otherCurrency(b, r.Terms.Currency))
 	}
 	holders := slices.DeleteFunc(x.holders(&wanted), func(c *claim) bool { return base != nil && c.at == base.at })
@@ -76,7 +78,7 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	s := x.findStep(r.Step)
 	name := r.Step
 	if r.Observed && s != nil && (s.live() || s.done() || !x.mayEnter(s)) {
-		name, s = DefaultImportStep, x.findStep(DefaultImportStep)
+		name, s = limits.DefaultImportStep, x.findStep(limits.DefaultImportStep)
 	}
 	switch {
 	case s == nil:
@@ -142,7 +144,7 @@ func (x *call) baseOfImport(r *v1.ImportRequest) (*claim, *v1.Result) {
 		why = "an amendment must have its provider, its budget and its kind"
 	case amends && x.whyNotAmend(base, r.Terms) != "":
 		why = x.whyNotAmend(base, r.Terms)
-	case amends && x.graph.amendments(base.at) >= MaxAmendments:
+	case amends && x.graph.amendments(base.at) >= limits.MaxAmendments:
 		why = "it has been amended as often as is allowed"
 	default:
 		return base, nil
@@ -176,7 +178,7 @@ func (x *call) recordImport(r *v1.ImportRequest, s *step, terms terms, stakes st
 	granted.terms.stated, granted.status = x.termsOfImport(r, base, claimedFor)
 	granted.terms.stated = withStakes(granted.terms.stated, stakes, claimedFor)
 	c, inherited := x.grantImport(r, s, &granted, r.Follows, needs)
-	if s.name == DefaultImportStep && !x.bringsSale {
+	if s.name == limits.DefaultImportStep && !x.bringsSale {
 		x.note(0, c.at, &wire.Note{Unowned: true})
 	}
 	var f fact

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/ledger/taskstore"
 )
 
@@ -49,7 +50,7 @@ func (x *call) termsLike(sale, like *claim, asked *v1.Terms) partTerms {
 }
 
 func (t rulebook) tokenOfReported(sale *claim, purpose v1.Purpose, key string) token {
-	return t.hashClaim(&v1.Attempt{Step: sale.tokenText()}, nameOf(purpose)+"/"+key).Routed(t.key.Name)
+	return t.hashClaim(&v1.Attempt{Step: sale.tokenText()}, requests.PurposeName(purpose)+"/"+key).Routed(t.key.Name)
 }
 
 // hasMadeUpToken reports whether a part was recorded without the token that its call carried.

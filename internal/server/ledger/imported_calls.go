@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/wire"
 )
@@ -14,7 +15,7 @@ import (
 
 // tellsOfLostCall reports whether an import, which may be nil, is of a call that a step made in the history that was lost.
 func (t rulebook) tellsOfLostCall(r *v1.ImportRequest) bool {
-	if r == nil || r.Observed || r.Step == DefaultImportStep || !t.env.Held {
+	if r == nil || r.Observed || r.Step == limits.DefaultImportStep || !t.env.Held {
 		return false
 	}
 	route, isToken := taskstore.RouteOfToken(r.Token)

@@ -71,34 +71,3 @@ func (x *call) finishJoined(r *v1.FinishRequest) *v1.Result {
 	}
 	return x.finish(r)
 }
-
-func (c *checker) beginJoined(r *v1.BeginRequest) {
-	if c.begin(r); r.GetCompare() == nil || !c.ok() {
-		return
-	}
-	if c.call(r.Compare); !c.ok() {
-		c.problem = "compare." + c.problem
-	}
-}
-
-func (c *checker) claimAtBegin(r *v1.ClaimRequest) {
-	if r == nil || !c.ok() {
-		return
-	}
-	if r.Dry != nil || r.Turn != nil || len(r.PricedOn) > 0 {
-		c.fail("claim", "can have no dry, turn or priced_on in a Begin; send it by itself")
-		return
-	}
-	r.Attempt, r.Seen = nil, ""
-	c.name("claim_id", r.ClaimId)
-	if c.call(r); !c.ok() {
-		c.problem = "claim." + c.problem
-	}
-}
-
-func (c *checker) decisions(decisions []*v1.Decision) {
-	each(c, "decisions", decisions, MaxClaimDecisions, func(d *v1.Decision) {
-		c.name(".key", d.GetKey())
-		c.payload(".value", d.GetValue())
-	})
-}

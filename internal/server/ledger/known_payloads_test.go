@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // forgetHeads leaves the store as 0.7.0 would have, with no facts apart from their payloads. It counts the records that go.
@@ -27,7 +27,7 @@ func (r *replica) forgetHeads() (count int) {
 func TestKnownRQ1ARequestReadsFewOfThePayloadsThatAnEarlierReleaseStored(t *testing.T) {
 	h := &heavyTrip{replica: newReplica(t, nil)}
 	a := h.begin("scans", "first").Attempt
-	for i := range ledger.MaxNeeds {
+	for i := range limits.MaxNeeds {
 		h.book(a, &v1.ClaimRequest{Intent: numbered("scan", i), Request: scanOf(-i)}, scanOf(i))
 		h.flush()
 	}
@@ -35,7 +35,7 @@ func TestKnownRQ1ARequestReadsFewOfThePayloadsThatAnEarlierReleaseStored(t *test
 	t.Log(h.forgetHeads(), "records are gone")
 	before := h.store.readBytes
 	h.must(&v1.ClaimRequest{Attempt: payer, ClaimId: "charge", Provider: "p", Intent: numbered("payment", 0), Terms: aCharge(), Needs: needs})
-	if read := h.store.readBytes - before; read > 3*ledger.MaxListedPayloadBytes {
+	if read := h.store.readBytes - before; read > 3*limits.MaxListedPayloadBytes {
 		t.Errorf("a claim that needs them all reads %d MiB", read>>20)
 	}
 }

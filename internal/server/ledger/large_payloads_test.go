@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -16,10 +16,10 @@ const scanBytes = 128 << 10
 func scanOf(i int) []byte { return bytes.Repeat([]byte{byte(i)}, scanBytes) }
 
 func TestARequestReadsOnlyThePayloadsThatItShows(t *testing.T) {
-	const mostRead = 3 * ledger.MaxListedPayloadBytes
+	const mostRead = 3 * limits.MaxListedPayloadBytes
 	h := &heavyTrip{replica: newReplica(t, nil)}
 	a := h.begin("scans", "first").Attempt
-	scans := many(ledger.MaxNeeds, func(i int) string {
+	scans := many(limits.MaxNeeds, func(i int) string {
 		defer h.flush()
 		return h.book(a, &v1.ClaimRequest{Intent: numbered("scan", i), Request: scanOf(-i)}, scanOf(i))
 	})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger/naming"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A follow-up may turn up after it was taken never to have happened. Cancelling it would undo its whole sale.
@@ -11,7 +12,7 @@ import (
 // stateOfLatePart is FOUND if the part can still join its sale, which nothing has followed since. Otherwise it stands beside that sale.
 func (t rulebook) stateOfLatePart(c *claim) state {
 	base := t.baseOf(c)
-	if isFollowUp(c.purpose()) && base.state == committed && t.graph.at(base.at).successor == c.at && c.heldSlot() == base.heldSlot() {
+	if requests.IsFollowUp(c.purpose()) && base.state == committed && t.graph.at(base.at).successor == c.at && c.heldSlot() == base.heldSlot() {
 		return found
 	}
 	return duplicate
@@ -25,7 +26,7 @@ func (t rulebook) partsBeside(sale *claim) (late []*claim) {
 	for base, next := sale.at, offset(0); base != 0; base, next = t.graph.amendedBy(base), base {
 		tries := t.graph.amenders[base]
 		for _, at := range slices.DeleteFunc(slices.Clone(tries[max(len(tries)-salesSearched, 0):]), func(at offset) bool { return at == next }) {
-			if c := t.claimAt(at); c.state == duplicate && c.commitSeq == 0 && isFollowUp(c.purpose()) {
+			if c := t.claimAt(at); c.state == duplicate && c.commitSeq == 0 && requests.IsFollowUp(c.purpose()) {
 				late = append(late, c)
 			}
 		}
@@ -90,7 +91,7 @@ func (t rulebook) enteredAgainstHold(sale *claim) []*claim {
 // heldByMove is what a claim's move does to the money that its provider holds. before and after are the claim's own totals, which leave out
 // what a late capture or release has taken from the hold.
 func (t rulebook) heldByMove(c *claim, next *status, before, after saleTotals) int64 {
-	if !isFollowUp(c.purpose()) && c.purpose() != purposeHold {
+	if !requests.IsFollowUp(c.purpose()) && c.purpose() != purposeHold {
 		return after.held - before.held
 	}
 	if next.commitSeq != 0 || c.purpose() == purposeHold {

@@ -10,9 +10,10 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 )
 
-var largest = make([]byte, ledger.MaxPayloadBytes)
+var largest = make([]byte, limits.MaxPayloadBytes)
 
 func TestRepliesAreBounded(t *testing.T) {
 	t.Parallel()
@@ -38,7 +39,7 @@ func TestRepliesAreBounded(t *testing.T) {
 	}
 	inherited := r.begin("s", "b").Inherited
 	bare := slices.IndexFunc(inherited, func(c *v1.Claim) bool { return c.Request == nil })
-	if len(inherited) != effects || bare != ledger.MaxListedPayloadBytes/(2*len(largest)) {
+	if len(inherited) != effects || bare != limits.MaxListedPayloadBytes/(2*len(largest)) {
 		t.Errorf("%d claims are inherited, %d with payloads", len(inherited), bare)
 	}
 }
@@ -48,7 +49,7 @@ func TestAStepsDecisionsAreBounded(t *testing.T) {
 	for _, limit := range []struct {
 		fits  int
 		value []byte
-	}{{ledger.MaxStepDecisions, nil}, {ledger.MaxStepDecisionBytes/len(largest) - 1, largest}} {
+	}{{limits.MaxStepDecisions, nil}, {limits.MaxStepDecisionBytes/len(largest) - 1, largest}} {
 		r := newReplica(t, nil)
 		attempt := r.begin("s", "a").Attempt
 		for i := range limit.fits {
@@ -70,5 +71,13 @@ func TestAStepsDecisionsAreBounded(t *testing.T) {
 		if len(retry.Decisions) != limit.fits {
 			t.Errorf("%d decisions stand", len(retry.Decisions))
 		}
+	}
+}
+
+func requireInvalid(t *testing.T, op *v1.Op, field string) {
+	t.Helper()
+	err := ledger.Prepare(op)
+	if connect.Code(err.GetCode()) != connect.CodeInvalidArgument || !strings.HasPrefix(err.Message, field) || len(err.Message) > 200 {
+		t.Errorf("%T with a bad %s: %v", op.Request, field, err)
 	}
 }

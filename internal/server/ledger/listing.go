@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger/compact"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // These loose ends follow from what stands and what is wanted: lossOf and misfitOf work them out. A claim's status
@@ -118,13 +119,13 @@ func (x *call) followMoves() {
 
 func (x *call) followMove(c *claim, was *status) {
 	x.endIfReleased(c)
-	if was.state == void && c.state == duplicate && isFollowUp(c.purpose()) {
+	if was.state == void && c.state == duplicate && requests.IsFollowUp(c.purpose()) {
 		x.dropEchoOf(c)
 	}
 	if c.state == void && was.state == claimed && x.stepOf(x.attemptOf(c.at)).live() {
 		x.dropRises(c)
 	}
-	if was.state == duplicate && c.commitSeq == 0 && isFollowUp(c.purpose()) && (c.state != duplicate || c.amount != was.amount) {
+	if was.state == duplicate && c.commitSeq == 0 && requests.IsFollowUp(c.purpose()) && (c.state != duplicate || c.amount != was.amount) {
 		x.listIfOverdrawn(c)
 	}
 	if c.state == void && was.state != void {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // A loop mails Ann, is declined Bob, and mails Cat. Its retry comes to Bob while Cat's mail is owed. A step that was declined
@@ -20,9 +21,9 @@ func (t rulebook) owedRivals(r *v1.ClaimRequest, v *claimVerdict) []*claim {
 		return owed
 	}
 	anySpan := slotOf(&v1.Intent{Kind: v.slot.kind, Subject: v.slot.subject})
-	rivals := slices.DeleteFunc(t.firstHolders(&anySpan, MaxNeeds), func(c *claim) bool { return !t.owes(v.step, c) || v.dry.accountsFor(c) })
+	rivals := slices.DeleteFunc(t.firstHolders(&anySpan, limits.MaxNeeds), func(c *claim) bool { return !t.owes(v.step, c) || v.dry.accountsFor(c) })
 	rivals = t.withoutLeftOut(v.step, rivals)
-	return rivals[:min(len(rivals), MaxRefusalClaims)]
+	return rivals[:min(len(rivals), limits.MaxRefusalClaims)]
 }
 
 // adviceOnLoops is empty unless in_loop would lift a claim's DRIFT.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A loose end is something about a claim that no check or retry is known to mend, so that the claim is listed for
@@ -180,7 +181,7 @@ func (t rulebook) settledByHand(c *claim, finding *v1.Finding) (state, flags) {
 			return c.state, c.flags &^ statedByExists(c, finding)
 		case !stands && ends.has(flagContradicted):
 			// Its slot may have been filled since, so it is cancelled like any effect that turns up late.
-			if !isFollowUp(c.purpose()) || !c.failed() { // A part that has failed stays out of its sale's totals.
+			if !requests.IsFollowUp(c.purpose()) || !c.failed() { // A part that has failed stays out of its sale's totals.
 				ends |= flagEnded
 			}
 			return stray, c.flags&^ends | flagEndListed | flagOverruled

@@ -6,13 +6,15 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // All the calls of a sale share a slot, so a success in that slot does not show that a failed follow-up was made good.
 // These rules judge that from what stands.
 
 func isFailedFollowUp(outcome *v1.CallOutcome) bool {
-	return outcome.End == v1.CallEnd_CALL_END_FAILED && isFollowUp(outcome.Terms.GetPurpose())
+	return outcome.End == v1.CallEnd_CALL_END_FAILED && requests.IsFollowUp(outcome.Terms.GetPurpose())
 }
 
 // partFollowUps takes the failed follow-ups out of a Finish's outcomes. owed are those that are not made good.
@@ -85,7 +87,7 @@ func (t rulebook) hasMade(sale *claim, followUp *v1.Terms) bool {
 // oldestSale returns the last part of the sale that has held a slot longest, or nil. A follow-up that names no sale is
 // refused if it matches several, so any other came after it.
 func (t rulebook) oldestSale(s *slot) *claim {
-	sales := slices.DeleteFunc(t.firstHolders(s, MaxRefusalClaims), func(c *claim) bool { return c.state != committed })
+	sales := slices.DeleteFunc(t.firstHolders(s, limits.MaxRefusalClaims), func(c *claim) bool { return c.state != committed })
 	if len(sales) == 0 {
 		return nil
 	}
@@ -111,6 +113,6 @@ func nameFollowUp(failure *v1.Error, owed *v1.CallOutcome) {
 	if owed == nil {
 		return
 	}
-	failure.Message += fmt.Sprintf("; the %s with the key %q has not been made", nameOf(owed.Terms.Purpose), owed.Terms.Key)
+	failure.Message += fmt.Sprintf("; the %s with the key %q has not been made", requests.PurposeName(owed.Terms.Purpose), owed.Terms.Key)
 	failure.Refusal.Advice = "Not finished: a capture, release, addition or refund has failed. Try it again, or tell the user."
 }

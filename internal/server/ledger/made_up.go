@@ -3,13 +3,16 @@ package ledger
 import (
 	"cmp"
 	"slices"
+
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // One night makes up for no lost week, and a tip for no lost charge, although each lies in its slot.
 
 // onlyPartlyMadeUp reports whether all that has come in place of a wanted effect is less, and may have been made with no thought of it.
 func (t rulebook) onlyPartlyMadeUp(gone *claim, w want) bool {
-	later := slices.DeleteFunc(t.firstHolders(new(gone.heldSlot()), MaxNeeds), func(c *claim) bool { return c.state != committed || c.at == gone.at })
+	later := slices.DeleteFunc(t.firstHolders(new(gone.heldSlot()), limits.MaxNeeds), func(c *claim) bool { return c.state != committed || c.at == gone.at })
 	if last := t.lastMade(t.graph.latestOf(gone.at)); last != nil && last.at > gone.at && !hasClaim(later, last) {
 		later = append(later, last)
 	}
@@ -20,7 +23,7 @@ func (t rulebook) onlyPartlyMadeUp(gone *claim, w want) bool {
 		return gone.spanned && leavesAGap(gone.heldSlot(), later)
 	}
 	unpaid, _ := t.unpaidBy(gone)
-	otherCurrency := func(c *claim) bool { return !sameCurrency(c.currency(), gone.currency()) }
+	otherCurrency := func(c *claim) bool { return !requests.SameCurrency(c.currency(), gone.currency()) }
 	unpriced := func(c *claim) bool { return c.amount == 0 }
 	return totalOf(later) < min(gone.amount, totalOf(unpaid)-t.refundedOf(gone)) &&
 		!slices.ContainsFunc(later, otherCurrency) && !slices.ContainsFunc(later, unpriced)

@@ -2,10 +2,8 @@ package ledger
 
 import (
 	"slices"
-	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/wire"
 )
 
 // What package search needs of a task: the subjects, keys and receipts in its history.
@@ -85,15 +83,4 @@ func (t *Task) eachFact(from uint64, size int, visit func(*fact)) (next uint64) 
 		visit(&f)
 	}
 	return uint64(at)
-}
-
-func (c *checker) survey(r *wire.SurveyQuery) {
-	switch period := r.GetSpending(); {
-	case period == nil:
-		c.name("text", strings.TrimSpace(r.GetText()))
-	case period.FromMs < 0 || period.ToMs != 0 && period.ToMs <= period.FromMs:
-		c.fail("to_ms", "must be after from_ms, which cannot be below 0")
-	default:
-		c.text("provider", period.Provider, MaxNameBytes)
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -60,8 +61,8 @@ func (t rulebook) findNeedsAfter(dry *dryRun, needs []*v1.Need, leaving *claim) 
 		var named []*claim
 		if need.Intent != nil {
 			wanted := slotOf(need.Intent)
-			named = t.firstHolders(&wanted, MaxNeeds-len(bases)+1)
-			tooMany := len(bases)+len(named) > MaxNeeds
+			named = t.firstHolders(&wanted, limits.MaxNeeds-len(bases)+1)
+			tooMany := len(bases)+len(named) > limits.MaxNeeds
 			named = slices.DeleteFunc(named, func(c *claim) bool { return isLeaving(c) || c.flags.has(flagWrittenOff) })
 			if len(named) == 0 || tooMany {
 				return nil, &unmetNeed{intent: need.Intent, tooMany: tooMany}
@@ -93,7 +94,7 @@ func (x *call) refuseUnmet(u *unmetNeed) *v1.Result {
 		return x.refuseAsEarly(u)
 	case u.tooMany:
 		return x.errorf(connect.CodeInvalidArgument, "needs: with those that match the intent %q they name over %d effects; split the claim, and give each part a subject or a span to need",
-			u.intent.Kind, MaxNeeds)
+			u.intent.Kind, limits.MaxNeeds)
 	case u.inGroup:
 		return x.refuse(v1.Reason_REASON_UNMET, nil, "it needs an effect of the kind %q that its own group claims; claim it once that is committed", u.intent.Kind)
 	case u.intent != nil:
@@ -246,7 +247,7 @@ func (t rulebook) unfoundedBy(s *step) []*claim {
 	if t.graph == nil {
 		return nil
 	}
-	unfounded := t.blamedOn(s, MaxRefusalClaims)
+	unfounded := t.blamedOn(s, limits.MaxRefusalClaims)
 	for _, l := range t.graph.losses {
 		if len(unfounded) == 0 && l.by != 0 && t.stepNameOf(l.by) == s.name {
 			unfounded = append(unfounded, t.claimAt(t.graph.at(l.base).dependents[0]))

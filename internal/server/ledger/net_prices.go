@@ -5,6 +5,8 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A caller who takes refunds off a charge itself must get the same price in a retry as at first. So its retry is not shown the refunds
@@ -45,7 +47,7 @@ func (t rulebook) refundsHonoured(c, earlier *claim) (honoured int64, known bool
 		return 0, known
 	case t.env.Held && c.purpose() == purposeCharge && c.amount == t.priceOfNeeds(c):
 		return 0, true // It is imported. The lost history took nothing off, so it had done without the earlier sale.
-	case !sameCurrency(c.currency(), earlier.currency()):
+	case !requests.SameCurrency(c.currency(), earlier.currency()):
 		return 0, false
 	}
 	falls := t.refundsOfFalls(earlier, c.step)
@@ -73,7 +75,7 @@ func (t rulebook) priceAfter(c, base *claim) int64 { return t.priceOfNeeds(c) - 
 
 // priceOfNeeds adds up the COMMITTED effects that a claim's needs name now.
 func (t rulebook) priceOfNeeds(c *claim) int64 {
-	return totalOf(oldestOf(take(t.namedByNeeds(c), 2*MaxNeeds), noLimit))
+	return totalOf(oldestOf(take(t.namedByNeeds(c), 2*limits.MaxNeeds), noLimit))
 }
 
 func totalOf(bases []*claim) int64 {

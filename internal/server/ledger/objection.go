@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // An objection is why rule 1, 2 or 3 keeps an attempt from a claim, a cancel or its Finish.
@@ -84,7 +85,7 @@ func (x *call) wordObjection(s *step, o *objection) *v1.Result {
 		return x.refuse(v1.Reason_REASON_CONFLICT, o.claims, "%v, and cannot be cancelled: %s", first, mayBeOvertaken)
 	case hasSuccessor:
 		result := x.refuse(v1.Reason_REASON_CONFLICT, o.claims[:1], "%v, and another step has put this in its place: %v", first, o.claims[1])
-		result.GetError().Refusal.Standing = x.showList(o.claims[1:], 1, MaxRefusalPayloadBytes)
+		result.GetError().Refusal.Standing = x.showList(o.claims[1:], 1, limits.MaxRefusalPayloadBytes)
 		return result
 	}
 	return x.refuseStale(s, o)
@@ -126,7 +127,7 @@ func (x *call) refuseStale(s *step, o *objection) *v1.Result {
 		}
 	}
 	refusal := result.GetError().Refusal
-	refusal.Standing = x.showList(standing, MaxRefusalClaims, MaxRefusalPayloadBytes)
+	refusal.Standing = x.showList(standing, limits.MaxRefusalClaims, limits.MaxRefusalPayloadBytes)
 	refusal.View = x.viewText(x.afterRefusal(o.view.with(shown...), len(o.claims)))
 	return result
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -13,7 +15,7 @@ import (
 // judgeObserved changes nothing. v.stated and v.atGrant are set whenever the call can be priced, whatever the ruling.
 func (t rulebook) judgeObserved(r *v1.ClaimRequest) (v claimVerdict) {
 	v.step, v.slot, v.needs = &step{}, slotOf(r.Intent), t.observedNeeds(r.Needs)
-	if followsUp(r) {
+	if requests.FollowsUp(r) {
 		v.ruling = t.ruleOnObservedPart(r, &v)
 	} else {
 		v.ruling = t.ruleOnObservedSale(r, &v)
@@ -26,16 +28,16 @@ func (t rulebook) observedNeeds(needs []*v1.Need) (bases []*claim) {
 	for _, need := range needs {
 		var named []*claim
 		if need.Intent != nil {
-			named = slices.DeleteFunc(t.firstHolders(new(slotOf(need.Intent)), MaxNeeds+1), func(c *claim) bool { return c.flags.has(flagWrittenOff) })
+			named = slices.DeleteFunc(t.firstHolders(new(slotOf(need.Intent)), limits.MaxNeeds+1), func(c *claim) bool { return c.flags.has(flagWrittenOff) })
 		} else if c := t.findClaimByText(need.Token); c != nil {
 			named = []*claim{t.unchangedHeir(c)}
 		}
 		bases = append(bases, named...)
-		if len(named) == 0 || len(bases) > MaxNeeds || slices.ContainsFunc(named, func(c *claim) bool { return c.state != committed }) {
+		if len(named) == 0 || len(bases) > limits.MaxNeeds || slices.ContainsFunc(named, func(c *claim) bool { return c.state != committed }) {
 			return nil
 		}
 	}
-	return oldestOf(bases, MaxNeeds)
+	return oldestOf(bases, limits.MaxNeeds)
 }
 
 func (t rulebook) ruleOnObservedSale(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
@@ -96,7 +98,7 @@ func (t rulebook) ruleOnObservedPart(r *v1.ClaimRequest, v *claimVerdict) claimR
 		return claimExists
 	case len(v.others) > 0 || sale.state != committed:
 		return claimBaseUnsettled
-	case balance.whyNot(r.Terms, r.Amount) != "", t.graph.amendments(sale.at) >= MaxAmendments,
+	case balance.whyNot(r.Terms, r.Amount) != "", t.graph.amendments(sale.at) >= limits.MaxAmendments,
 		v.slot.kind != held.kind, !v.slot.includes(&held) && !r.Terms.ReleasesRest, v.slot != held && slices.ContainsFunc(t.holders(&v.slot), isRival):
 		return claimBaseUnfit
 	case balance.takesOffRefunds(sale, r.Terms):
@@ -109,9 +111,9 @@ func (t rulebook) ruleOnObservedPart(r *v1.ClaimRequest, v *claimVerdict) claimR
 func (t rulebook) preview(asked *v1.ClaimRequest) *v1.ClaimResponse {
 	r := t.respelled(&wire.Command{Kind: &wire.Command_Op{Op: wire.OpOf(asked)}}).GetOp().GetClaim()
 	v := t.judgeObserved(r)
-	answer := &v1.ClaimResponse{Granted: true, Needs: t.showList(v.needs, MaxListedClaims, MaxListedPayloadBytes)}
+	answer := &v1.ClaimResponse{Granted: true, Needs: t.showList(v.needs, limits.MaxListedClaims, limits.MaxListedPayloadBytes)}
 	answer.Claim = &v1.Claim{State: v1.ClaimState(claimed), Provider: r.Provider, Amount: r.Amount}
-	if !followsUp(r) {
+	if !requests.FollowsUp(r) {
 		answer.Differs, answer.Refunded = v.ruling == claimDiffers || v.ruling == claimOverlaps, t.refundedFor(r, &v)
 		answer.Claim.Refunded = answer.Refunded
 	}

@@ -1,47 +1,25 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
 // An observed call has been made, so no rule can refuse it. It is stored as a claim, unless an effect that stands keeps a protected
 // retry from making it again. If it can be neither stored nor left out, it stops its slot or its sale until a person has looked.
 
-// asksForVerdict reports whether an import has all that a claim for its call would have had.
-func asksForVerdict(r *v1.ImportRequest) bool {
-	return r.Observed && r.Token != "" && r.ClaimedAmount != nil && r.Follows == nil
-}
-
 // endedUnclearly is false unless the import says what was sent, since a claim in doubt needs its amount.
 func endedUnclearly(r *v1.ImportRequest) bool {
 	return r.AmountUnknown && len(r.Receipt) == 0 && r.SentAmount != nil
 }
 
-// claimFor returns what a protected worker would have asked.
-func claimFor(r *v1.ImportRequest) *v1.ClaimRequest {
-	return &v1.ClaimRequest{
-		Intent: r.Intent, Provider: r.Provider, Request: r.Request, Budget: r.Budget, Amount: r.GetClaimedAmount(), AmountIsZero: r.AmountIsZero,
-		Needs: r.Needs, Tool: r.Tool, ToolVariant: r.ToolVariant, OtherVariants: r.OtherVariants, Decimals: r.Decimals, Terms: r.Terms,
-		Accounts: r.Accounts, Exclusive: r.Exclusive,
-	}
-}
-
-// amountSent has no sign, like that of a Commit.
-func amountSent(r *v1.ImportRequest) int64 {
-	sent := r.Amount
-	if r.AmountUnknown {
-		sent = *cmp.Or(r.SentAmount, r.ClaimedAmount)
-	}
-	return max(sent, -sent)
-}
-
 func (x *call) importObserved(r *v1.ImportRequest, k token) *v1.Result {
-	asked := claimFor(r)
+	asked := requests.ClaimFor(r)
 	v := x.judgeObserved(asked)
 	if x.scope != nil && x.scope.MustUseBudget && v.addsWithoutBudget() {
 		v.ruling = claimBaseUnfit
@@ -83,7 +61,7 @@ func isObservedDoubt(c *claim) bool {
 
 // isEarlierTry reports whether a claim in an observed call's way is an observed call too, which ended unclearly, and was meant to do the same.
 func (t rulebook) isEarlierTry(c *claim, r *v1.ImportRequest) bool {
-	if isFollowUp(r.Terms.GetPurpose()) {
+	if requests.IsFollowUp(r.Terms.GetPurpose()) {
 		return isObservedDoubt(c) && c.hasKey(r.Terms)
 	}
 	return isObservedDoubt(c) && t.graph.amendedBy(c.at) == 0
@@ -128,10 +106,10 @@ func (x *call) recordObserved(r *v1.ImportRequest, k token, v *claimVerdict, sta
 	needs, _ := x.needsOfImport(r, nil)
 	s := x.stepOfObserved(r)
 	c, inherited := x.grantImport(r, s, &granted, v.follows, needs)
-	if s.name == DefaultImportStep && v.base == nil {
+	if s.name == limits.DefaultImportStep && v.base == nil {
 		x.note(0, c.at, &wire.Note{Unowned: true})
 	}
-	sent := amountSent(r)
+	sent := requests.AmountSent(r)
 	doubts := x.doubtsOfAmount(r, c, v, sent)
 	var f fact
 	switch exists := causeFinding + cause(v1.Outcome_OUTCOME_EXISTS); {
@@ -167,7 +145,7 @@ func (t rulebook) doubtsOfAmount(r *v1.ImportRequest, c *claim, v *claimVerdict,
 	case !endedUnclearly(r):
 		return flagsOfImport(r) & flagAmountUnknown
 	case sent == 0 && v.base == nil:
-		return t.flagsAskedBy(claimFor(r), v.needs)
+		return t.flagsAskedBy(requests.ClaimFor(r), v.needs)
 	}
 	return 0
 }
@@ -177,7 +155,7 @@ func (t rulebook) budgetOfObserved(r *v1.ImportRequest, v *claimVerdict) string 
 	if v.base != nil {
 		return v.base.budget
 	}
-	if b := t.budgets.Find(r.Budget); b != nil && !sameCurrency(b.Currency, r.Terms.GetCurrency()) {
+	if b := t.budgets.Find(r.Budget); b != nil && !requests.SameCurrency(b.Currency, r.Terms.GetCurrency()) {
 		return ""
 	}
 	return r.Budget
@@ -185,14 +163,14 @@ func (t rulebook) budgetOfObserved(r *v1.ImportRequest, v *claimVerdict) string 
 
 // stepOfObserved is the call's own, unless an import may not enter that.
 func (x *call) stepOfObserved(r *v1.ImportRequest) *step {
-	for _, name := range []string{r.Step, DefaultImportStep} {
+	for _, name := range []string{r.Step, limits.DefaultImportStep} {
 		if s := x.findStep(name); s == nil {
 			return x.newStep(name)
-		} else if !s.live() && !s.done() && (name == DefaultImportStep || x.mayEnter(s)) {
+		} else if !s.live() && !s.done() && (name == limits.DefaultImportStep || x.mayEnter(s)) {
 			return s
 		}
 	}
-	return x.newStep(DefaultImportStep + "-" + r.Token)
+	return x.newStep(limits.DefaultImportStep + "-" + r.Token)
 }
 
 // verdictOnObserved says what protection would have done with a call, as far as its task can tell.
@@ -204,7 +182,7 @@ func (t rulebook) verdictOnObserved(r *v1.ImportRequest, own *claim) string {
 	if own != nil && own.state != duplicate {
 		return t.verdictOnBudget(r.Budget, r.GetClaimedAmount(), own.amount)
 	}
-	asked := claimFor(r)
+	asked := requests.ClaimFor(r)
 	v := t.judgeObserved(asked)
 	if asked.Amount = r.Amount; v.ruling == claimDiffers && v.base == nil { // An earlier call may be on record with only what it was charged.
 		v = t.judgeObserved(asked)

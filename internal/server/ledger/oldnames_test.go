@@ -10,6 +10,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // oldNamesScript made testdata/oldnames1.hex under format 1, which granted every claim. That file must
@@ -28,7 +29,7 @@ var oldNamesScript = "" +
 // crowd books one slot more often than a search of the archive returns.
 func crowd() string {
 	lines := "begin crowd a\n"
-	for i := range ledger.MaxRefusalClaims + 2 {
+	for i := range limits.MaxRefusalClaims + 2 {
 		lines += fmt.Sprintf("claim crowd/1 N%d meal%s request=N%[1]d\ncommit crowd/1 N%[1]d\n", i, strings.Repeat("\u200b", i))
 	}
 	return lines + "release crowd/1\n"

@@ -4,6 +4,7 @@ import (
 	"reflect"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -54,7 +55,7 @@ const (
 
 // rules are the functions of an operation whose request is an R. All but check may be nil.
 type rules[R any] struct {
-	check   func(*checker, R)             // Validates and normalizes. The request may be a nil pointer.
+	check   func(*requests.Checker, R)    // Validates and normalizes. The request may be a nil pointer.
 	apply   func(*call, R) *v1.Result     // For a write to a task.
 	read    func(presenter, R) *v1.Result // For a read of a task.
 	blocked func(rulebook, R) bool        // For a request with wait_ms. See Task.Blocked.
@@ -63,7 +64,7 @@ type rules[R any] struct {
 // describe completes an entry of the table.
 func describe[R any](o Operation, r rules[R]) Operation {
 	o.request = reflect.TypeFor[R]()
-	o.check = func(c *checker, request any) { r.check(c, request.(R)) }
+	o.check = func(c *requests.Checker, request any) { r.check(c, request.(R)) }
 	o.apply, o.read, o.blocked = untyped(r.apply), untyped(r.read), untyped(r.blocked)
 	return o
 }
@@ -78,7 +79,7 @@ func untyped[Receiver, R, Result any](rule func(Receiver, R) Result) func(Receiv
 // noOperation stands for an empty request, or one of a later release.
 var noOperation = Operation{
 	Name: "none", Priority: NewWork,
-	rules: rules[any]{check: func(c *checker, _ any) { c.fail("request", "is missing") }},
+	rules: rules[any]{check: (*requests.Checker).NoRequest},
 }
 
 // OperationOf describes a request, as Op.Message or Command.Request returns it. For anything else
@@ -102,6 +103,25 @@ func place(table []Operation, request any) int {
 		}
 	}
 	return -1
+}
+
+// Prepare validates an operation, fills in its defaults and normalizes it in place, before
+// it enters the log. The error is invalid_argument, and names the first bad field. Prepare
+// is idempotent and safe on any goroutine.
+func Prepare(op *v1.Op) *v1.Error {
+	var c requests.Checker
+	request := op.Message()
+	OperationOf(request).check(&c, request)
+	c.Whole(op)
+	return c.Err()
+}
+
+// PrepareReview is Prepare for the commands of the Review service.
+func PrepareReview(r *wire.Review) *v1.Error {
+	var c requests.Checker
+	request := r.Message()
+	OperationOf(request).check(&c, request)
+	return c.Err()
 }
 
 // LevelFor returns the lowest cluster level at which a command may be carried out.

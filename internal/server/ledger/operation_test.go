@@ -8,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/release"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/rights"
 	"intentledger/internal/server/wire"
 )
@@ -59,7 +60,7 @@ func TestEveryRequestOfTheProtosHasAWholeEntry(t *testing.T) {
 				t.Errorf("%s lacks %s", o.Name, lack)
 			}
 		}
-		OperationOf(request).check(&checker{}, request) // It panics if there is no check.
+		OperationOf(request).check(&requests.Checker{}, request) // It panics if there is no check.
 	}
 }
 

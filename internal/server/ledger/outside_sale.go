@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // A support agent refunds an order that was paid in the web shop. Its refund brings that sale along, and the ledger imports it first.
@@ -22,7 +23,7 @@ func (x *call) importOutsideSales(op *v1.Op) (result *v1.Result, waits bool) {
 		}
 		x.bringsSale = true
 		result = x.importEffect(&v1.ImportRequest{
-			Task: x.key.Name, Step: DefaultImportStep, Intent: r.Intent, Provider: r.Provider, RequestUnknown: true,
+			Task: x.key.Name, Step: limits.DefaultImportStep, Intent: r.Intent, Provider: r.Provider, RequestUnknown: true,
 			Receipt: r.OutsideSale.Receipt, Amount: r.OutsideSale.Amount, MadeAtMs: r.OutsideSale.MadeAtMs,
 			Terms: &v1.Terms{Purpose: purposeCharge, Currency: r.Terms.Currency}, Note: "brought by a refund of the step " + op.Attempt().Step,
 		})
@@ -75,22 +76,3 @@ func paymentHash(receipt []byte) uint64 {
 }
 
 const otherSaleInSlot = "the slot's sale has another id or amount than outside_sale; give each sale its own subject, or leave outside_sale out to refund this one"
-
-func (c *checker) outsideSale(r *v1.ClaimRequest) {
-	sale := r.GetOutsideSale()
-	if sale == nil || !c.ok() {
-		return
-	}
-	c.payload("outside_sale.receipt", sale.Receipt)
-	c.unixMs("outside_sale.made_at_ms", sale.MadeAtMs)
-	switch {
-	case r.Terms.GetPurpose() != purposeRefund || r.Terms.Of != "":
-		c.fail("outside_sale", "goes only with a refund, in place of terms.of")
-	case r.Terms.Currency == "":
-		c.fail("terms.currency", "is needed with outside_sale")
-	case sale.Amount <= 0:
-		c.fail("outside_sale.amount", "must be what was paid, and above 0")
-	case len(sale.Receipt) == 0:
-		c.fail("outside_sale.receipt", "is needed: give the provider's id of the sale")
-	}
-}

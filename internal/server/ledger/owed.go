@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // No money moves while a booking is owed. A retry inherits a room of 300, and asks at once for a room of 900
@@ -34,7 +36,7 @@ func (t rulebook) claimsAtOdds(s *step, dry *dryRun) (owed []*claim) {
 
 // holdAtOdds makes the drift guard cover every kind, for those of some claims that the attempt owes.
 func (x *call) holdAtOdds(s *step, claims []*claim) {
-	for _, c := range claims[:min(len(claims), MaxRefusalClaims)] {
+	for _, c := range claims[:min(len(claims), limits.MaxRefusalClaims)] {
 		if x.owes(s, c) && !x.mayLeaveOut(s, c) {
 			x.link(s, linkAtOdds, c)
 		}
@@ -99,7 +101,7 @@ func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && asksForPa
 // long as it can be held, which lets a parallel call for the owed booking be judged first. An answer from an account would start that time again.
 func (t rulebook) lingersAsCharge(r *v1.ClaimRequest) bool {
 	unclear := r.Amount > 0 && r.Terms.GetPurpose() == unstated && r.Intent.Span == nil
-	canBeHeld := t.env.MayLinger && r.Dry == nil && r.Turn == nil && len(r.Accounts) == 0 && !r.Exclusive && !amends(r) && !r.InLoop
+	canBeHeld := t.env.MayLinger && r.Dry == nil && r.Turn == nil && len(r.Accounts) == 0 && !r.Exclusive && !requests.Amends(r) && !r.InLoop
 	return unclear && canBeHeld && r.Strict
 }
 
@@ -120,7 +122,7 @@ func (t rulebook) firstAnswerTo(r *v1.ClaimRequest, v *claimVerdict) offset {
 	for i := 0; i < len(s.claims) && s.claims[i].at < s.began && left > 0; i++ {
 		e := &s.claims[i]
 		isBase := v.base != nil && e.at == v.base.at
-		if e.kind != kind || e.state == committed && !isBase || (t.graph.amendedBy(e.at) != 0) != amends(r) {
+		if e.kind != kind || e.state == committed && !isBase || (t.graph.amendedBy(e.at) != 0) != requests.Amends(r) {
 			continue
 		}
 		left--
@@ -154,7 +156,7 @@ func (t rulebook) mayPayOldPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 // firstHandingTo is firstAnswerTo for a call that was handed another step's effect. The history does not
 // tell that from a keep, so the claim must also be the call that made the effect, at the price of what stands.
 func (t rulebook) firstHandingTo(r *v1.ClaimRequest, v *claimVerdict) offset {
-	if !v.pricedFromNeeds(r) || amends(r) || followsUp(r) {
+	if !v.pricedFromNeeds(r) || requests.Amends(r) || requests.FollowsUp(r) {
 		return 0
 	}
 	handed := v.step.linked(linkRelies)

@@ -1,13 +1,16 @@
 package ledger
 
-import v1 "intentledger/api/intentledger/v1"
+import (
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/requests"
+)
 
 // A part that is pending may yet fail. These rules say what can go on meanwhile.
 
 // onlyGivesBack reports whether a part is a refund, or an addition below 0 that keeps its slot. If it fails, its sale has more
 // than later follow-ups were judged by, and their totals follow. So they need not wait for it.
 func (t rulebook) onlyGivesBack(part *claim) bool {
-	return isFollowUp(part.purpose()) && moveOf(part.purpose(), part.details().own) < 0 && part.heldSlot() == t.baseOf(part).heldSlot()
+	return requests.IsFollowUp(part.purpose()) && moveOf(part.purpose(), part.details().own) < 0 && part.heldSlot() == t.baseOf(part).heldSlot()
 }
 
 // mayBeReportedIn reports whether a pending part may be the call that a report tells of under another id. A refund can wait for funds
@@ -18,7 +21,7 @@ func (t rulebook) mayBeReportedIn(r *v1.ReportRequest) func(*claim) bool {
 			return false
 		}
 		own := moveOf(part.purpose(), part.details().own)
-		return !isFollowUp(part.purpose()) || own >= 0 || own == moveOf(r.Terms.Purpose, r.GetAmount()) || len(idIn(t.payload(part.receipt))) == 0
+		return !requests.IsFollowUp(part.purpose()) || own >= 0 || own == moveOf(r.Terms.Purpose, r.GetAmount()) || len(idIn(t.payload(part.receipt))) == 0
 	}
 }
 

@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"intentledger/internal/server/ledger/requests"
+)
 
 // A flight of 200 is dropped, and its price goes back by a refund. The next charge leaves the flight out, so the refund must not come
 // off it as well. The refund may come before the flight's cancellation or long after it, so this is judged at that next charge.
@@ -39,7 +43,7 @@ func (t rulebook) refundsOfFalls(sale *claim, payer *step) (sum int64) {
 			all.amount, all.fee = plus(all.amount, fall.amount), plus(all.fee, fall.fee)
 		}
 		isIt := func(fall priceFall) bool {
-			return fall.is(t.refundOf(refund)) || fall.is(t.refundedOf(sale)) || !sameCurrency(fall.currency, sale.currency())
+			return fall.is(t.refundOf(refund)) || fall.is(t.refundedOf(sale)) || !requests.SameCurrency(fall.currency, sale.currency())
 		}
 		followsIt := func(fall priceFall) bool { return refund.at > first && t.settlesUp(refund, fall, payer) }
 		// A step that keeps the charge, and passes nothing on, may hold that an earlier refund has settled the fall.
@@ -173,7 +177,7 @@ func (t rulebook) fallsSince(booking offset) (falls []priceFall) {
 			fall := priceFall{change: ch, amount: c.amount, currency: c.currency()}
 			if next != nil && (t.graph.at(next.at).follows != 0 || ch.attempt != 0 && t.stepNameOf(ch.attempt) == next.stepName) {
 				fall.amount, fall.isDifference = c.amount-next.amount, true
-			} else if next != nil && sameCurrency(c.currency(), next.currency()) {
+			} else if next != nil && requests.SameCurrency(c.currency(), next.currency()) {
 				fall.rebooked = next
 			}
 			if fall.amount > 0 && c.state == compensated && !c.flags.has(flagFeeAwaited) {

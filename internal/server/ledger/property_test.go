@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	v1 "intentledger/api/intentledger/v1"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -210,7 +210,7 @@ func (w *witness) hear(e event, cmd *wire.Command, wasLive bool) {
 		a, wasLive = &v1.Attempt{Step: c.Step, Epoch: c.Epoch}, true
 		if e.claim.State == v1.ClaimState_CLAIM_STATE_CLAIMED { // It is committed in the same write.
 			c.State, c.CommitSeq = e.claim.State, 0
-			w.unowned[c.Token] = c.Step == ledger.DefaultImportStep
+			w.unowned[c.Token] = c.Step == limits.DefaultImportStep
 			w.amountIsKnown[c.Token] = true
 		}
 	}

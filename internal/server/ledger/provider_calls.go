@@ -9,26 +9,8 @@ import (
 	"unicode/utf8"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 )
-
-// PrepareListCalls checks a request, and fills in its default.
-func PrepareListCalls(r *v1.ListCallsRequest) *v1.Error {
-	var c checker
-	if r.IdField == "" {
-		r.IdField = "id"
-	}
-	c.name("provider", r.Provider)
-	c.name("id_field", r.IdField)
-	return c.err()
-}
-
-// PrepareNoteUnplaced checks a request.
-func PrepareNoteUnplaced(r *v1.NoteUnplacedRequest) *v1.Error {
-	var c checker
-	c.name("provider", r.Provider)
-	c.name("statement", r.Statement)
-	return c.err()
-}
 
 // ListCalls adds to a page the provider's calls that were granted in about so many bytes of the history. It returns
 // where to go on, which is End after the last. An offset at which no fact begins counts as 0.
@@ -62,7 +44,7 @@ func (t rulebook) showCall(c *claim, idField string) *v1.ProviderCall {
 	if c.spanned {
 		shown.Intent.Span = &v1.Span{From: c.from, To: c.to}
 	}
-	if c.stepName != DefaultImportStep && c.stepName != reportedStep+c.tokenText() {
+	if c.stepName != limits.DefaultImportStep && c.stepName != reportedStep+c.tokenText() {
 		shown.Step = strings.Clone(c.stepName)
 	}
 	shown.Id, shown.ReceiptForm = providersID(t.payload(c.receipt), idField)
@@ -132,7 +114,7 @@ func providersID(receipt []byte, field string) (string, v1.ReceiptForm) {
 	} else if id == "null" || strings.ContainsAny(id, `{["`) {
 		id = ""
 	}
-	if id == "" || len(id) > MaxNameBytes || !utf8.ValidString(id) {
+	if id == "" || len(id) > limits.MaxNameBytes || !utf8.ValidString(id) {
 		return "", v1.ReceiptForm_RECEIPT_FORM_UNSPECIFIED
 	}
 	return id, form

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // Read answers a prepared GetTask, GetStanding or ListEffects. The result is as an Outcome's.
@@ -83,8 +84,8 @@ func (t presenter) getTask(*v1.GetTaskRequest) *v1.Result {
 		}
 	}
 	t.showDeadline(r)
-	open := take(t.activeClaims(anyListed, oldestFirst), MaxListedClaims)
-	r.Open = t.showWithin(open, MaxListedPayloadBytes, t.env.tuning().OpenClaimReads)
+	open := take(t.activeClaims(anyListed, oldestFirst), limits.MaxListedClaims)
+	r.Open = t.showWithin(open, limits.MaxListedPayloadBytes, t.env.tuning().OpenClaimReads)
 	for i, c := range r.Open {
 		t.showForPerson(c, open[i])
 		c.Why, c.Remedy = ExplainLooseEnds(c)
@@ -94,7 +95,7 @@ func (t presenter) getTask(*v1.GetTaskRequest) *v1.Result {
 
 func (t presenter) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 	page := &v1.ListEffectsResponse{}
-	seq, room := r.AfterSeq, MaxPageBytes
+	seq, room := r.AfterSeq, limits.MaxPageBytes
 	for _, at := range t.effectsAfter(seq, int(r.Limit)) {
 		effect := t.showEffect(seq+1, t.claimAsOf(at))
 		room -= effect.SizeVT()
@@ -114,7 +115,7 @@ func (t presenter) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 // showEffect lets a retry tell the call that made an effect which has since been amended. Claim
 // cannot, because it compares a call with the amendment.
 func (t presenter) showEffect(seq uint64, then *claim) *v1.Effect {
-	shown := &v1.Effect{Seq: seq, Claim: t.showWithChain(then, t.chainWith(then, t.whenAmended, MaxPayloadBytes))}
+	shown := &v1.Effect{Seq: seq, Claim: t.showWithChain(then, t.chainWith(then, t.whenAmended, limits.MaxPayloadBytes))}
 	var granted fact
 	t.readKind(then.at, factGranted, &granted)
 	if granted.status.amount != then.amount && t.claimAt(then.at).state == amended {

@@ -3,6 +3,8 @@ package ledger
 import (
 	"math"
 	"slices"
+
+	"intentledger/internal/server/ledger/requests"
 )
 
 // Stakes take any fall in a claim's amount off its latest period, which is right only for a refund. A release or a lapse frees
@@ -21,7 +23,7 @@ type portion struct {
 
 // restake is the part of completeMove that works a sale's stakes out anew from its parts.
 func (t rulebook) restake(c *claim, next *status) {
-	if next.state != committed || !isFollowUp(c.purpose()) || len(c.stakes().limits()) == 0 {
+	if next.state != committed || !requests.IsFollowUp(c.purpose()) || len(c.stakes().limits()) == 0 {
 		return
 	}
 	moved := *c

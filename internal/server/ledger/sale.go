@@ -7,16 +7,10 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/budgets"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // These rules judge the money of a claim that is otherwise fit to be granted. Two currencies are never added.
-
-// sameCurrency is true if either is not named.
-func sameCurrency(a, b string) bool { return a == b || a == "" || b == "" }
-
-func nameOf(purpose v1.Purpose) string {
-	return strings.ToLower(strings.TrimPrefix(purpose.String(), "PURPOSE_"))
-}
 
 // asJudged returns the request as the ledger has worked it out from the caller's terms.
 func (v *claimVerdict) asJudged(r *v1.ClaimRequest) *v1.ClaimRequest { return cmp.Or(v.request, r) }
@@ -24,7 +18,7 @@ func (v *claimVerdict) asJudged(r *v1.ClaimRequest) *v1.ClaimRequest { return cm
 // ruleOnMoney follows the search for a claim's needs. It fills in the terms and the status that its grant would have.
 func (t rulebook) ruleOnMoney(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	currency := r.Terms.GetCurrency()
-	if amends(r) {
+	if requests.Amends(r) {
 		if ruling := t.ruleOnAmendedMoney(r, v); ruling != claimGranted {
 			return ruling
 		}
@@ -32,7 +26,7 @@ func (t rulebook) ruleOnMoney(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	}
 	if b := t.budgets.Find(r.Budget); b != nil {
 		planned := *b
-		if planned.Currency = v.dry.currencyOf(b); !sameCurrency(planned.Currency, currency) {
+		if planned.Currency = v.dry.currencyOf(b); !requests.SameCurrency(planned.Currency, currency) {
 			return v.misstated(v1.Reason_REASON_CONFLICT, nil, "%s", otherCurrency(&planned, currency))
 		}
 		currency = cmp.Or(currency, planned.Currency)
@@ -85,7 +79,7 @@ func (t rulebook) termsOfImport(r *v1.ImportRequest, base *claim, amount int64) 
 
 // ruleOnAmendedMoney refuses an amendment whose purpose is not stated, and too unclear to guess.
 func (t rulebook) ruleOnAmendedMoney(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
-	if followsUp(r) {
+	if requests.FollowsUp(r) {
 		return claimGranted
 	}
 	if why := t.whyNotAmend(v.base, r.Terms); why != "" {
@@ -101,7 +95,7 @@ func (t rulebook) ruleOnAmendedMoney(r *v1.ClaimRequest, v *claimVerdict) claimR
 // whyNotAmend is empty if a sale can be given a new total with no purpose.
 func (t rulebook) whyNotAmend(sale *claim, terms *v1.Terms) string {
 	switch {
-	case !sameCurrency(sale.currency(), terms.GetCurrency()):
+	case !requests.SameCurrency(sale.currency(), terms.GetCurrency()):
 		return "the sale is in " + sale.currency() + ", and not in " + terms.Currency
 	case sale.stated != nil && t.firstPart(sale).purpose() == purposeHold:
 		return "a new total does not say what became of a hold; state a capture, a release or a refund"
@@ -117,7 +111,7 @@ func (t rulebook) ruleOnSumOfNeeds(amount int64, currency string, v *claimVerdic
 			priced = append(priced, named)
 		}
 	}
-	if len(priced) == 0 || v.unpriced || amount != totalOf(v.needs) || len(priced) == 1 && sameCurrency(priced[0], currency) {
+	if len(priced) == 0 || v.unpriced || amount != totalOf(v.needs) || len(priced) == 1 && requests.SameCurrency(priced[0], currency) {
 		return claimGranted
 	}
 	return v.misstated(v1.Reason_REASON_CONFLICT, v.needs, "%d is the sum of amounts in %s, which are not all in the claim's currency; convert them, or pay for each currency apart",
@@ -128,6 +122,6 @@ func (t rulebook) ruleOnSumOfNeeds(amount int64, currency string, v *claimVerdic
 func (c *claim) statesOtherwise(terms *v1.Terms) bool {
 	a, b := c.purpose(), terms.GetPurpose()
 	// A call with no purpose may be a booking or a charge. It is no repeat of a hold, which has paid nothing.
-	mustBeStated := isFollowUp(a) || isFollowUp(b) || a == purposeHold
-	return a != b && (mustBeStated || a != unstated && b != unstated) || !sameCurrency(c.currency(), terms.GetCurrency())
+	mustBeStated := requests.IsFollowUp(a) || requests.IsFollowUp(b) || a == purposeHold
+	return a != b && (mustBeStated || a != unstated && b != unstated) || !requests.SameCurrency(c.currency(), terms.GetCurrency())
 }

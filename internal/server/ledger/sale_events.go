@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // A sale remembers the events that it has acted on without recording a part, so that a copy changes nothing. For each it
@@ -47,14 +48,14 @@ func (s *status) recalls(event string) (explained, known bool) {
 
 // remember keeps as many events as a sale may have parts.
 func (s *status) remember(event string, explained bool) {
-	if len(s.details().events) < MaxAmendments*eventBytes {
+	if len(s.details().events) < limits.MaxAmendments*eventBytes {
 		s.editDetails(func(d *details) { d.events += event + string(rune(count(explained))) })
 	}
 }
 
 // rememberAmount stores an amount in the place of the next event's hash. It reports whether there was room.
 func (s *status) rememberAmount(event string, amount int64) bool {
-	if len(s.details().events) >= (MaxAmendments-1)*eventBytes {
+	if len(s.details().events) >= (limits.MaxAmendments-1)*eventBytes {
 		return false
 	}
 	s.remember(event, false)

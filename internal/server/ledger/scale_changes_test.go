@@ -6,6 +6,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -117,7 +118,7 @@ func (m *meter) amendAll(rooms, times int, receipt []byte) {
 // needAll books as many rooms as one claim may need, and returns a round in which another claim needs them all.
 func (m *meter) needAll() func(i int) {
 	var needs []*v1.Need
-	for i := range ledger.MaxNeeds {
+	for i := range limits.MaxNeeds {
 		room := guestClaim(m.start("agent", i), "room", i)
 		room.Request = make([]byte, payloadBytes)
 		needs = append(needs, &v1.Need{Token: m.book(room)})
@@ -134,8 +135,8 @@ func TestAnAmendmentDoesNotReadItsWholeChainAgain(t *testing.T) {
 	t.Parallel()
 	const rooms = 20
 	m := &meter{replica: newReplica(t, nil)}
-	m.amendAll(rooms, ledger.MaxAmendments, make([]byte, payloadBytes))
-	if each := m.store.reads / (rooms * ledger.MaxAmendments); each > 5 {
+	m.amendAll(rooms, limits.MaxAmendments, make([]byte, payloadBytes))
+	if each := m.store.reads / (rooms * limits.MaxAmendments); each > 5 {
 		t.Errorf("an amendment takes %d reads", each)
 	}
 }
@@ -144,8 +145,8 @@ func TestReceiptsThatAnAnswerLeavesOutAreNotRead(t *testing.T) {
 	t.Parallel()
 	const times = 40
 	m := &meter{replica: newReplica(t, nil)}
-	m.amendAll(1, times, make([]byte, ledger.MaxPayloadBytes/4))
-	if each := m.store.readBytes / times; each > 4*ledger.MaxPayloadBytes {
+	m.amendAll(1, times, make([]byte, limits.MaxPayloadBytes/4))
+	if each := m.store.readBytes / times; each > 4*limits.MaxPayloadBytes {
 		t.Errorf("an amendment reads %d bytes", each)
 	}
 }
@@ -160,7 +161,7 @@ func TestClaimsWithTheSameNeedsReadThemOnce(t *testing.T) {
 	for i := range rounds {
 		round(1 + i)
 	}
-	if reads, puts = m.store.reads-reads, m.store.puts-puts; reads > 10*rounds || puts > 2*ledger.MaxNeeds {
+	if reads, puts = m.store.reads-reads, m.store.puts-puts; reads > 10*rounds || puts > 2*limits.MaxNeeds {
 		t.Errorf("%d more claims take %d reads and %d writes", rounds, reads, puts)
 	}
 }

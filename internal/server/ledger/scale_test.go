@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -343,7 +344,7 @@ func TestReadsOfAScatteredTaskEndEarlyAndLeaveNothingOut(t *testing.T) {
 	listed, standing := 0, 0
 	for more := true; more; {
 		m.measure(func() {
-			page := m.list(uint64(listed), ledger.MaxListLimit)
+			page := m.list(uint64(listed), limits.MaxListLimit)
 			listed, more = listed+len(page.Effects), page.More
 		})
 	}

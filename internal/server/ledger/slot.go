@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/ledger/naming"
 )
 
@@ -157,7 +158,7 @@ func (t *taskState) searches(s *slot) iter.Seq[slotEntry] {
 
 // holders returns the first MaxRefusalClaims claims that hold a slot which overlaps s. The order is
 // that of the search, so the result does not depend on what is resident.
-func (t *taskState) holders(s *slot) []*claim { return t.firstHolders(s, MaxRefusalClaims) }
+func (t *taskState) holders(s *slot) []*claim { return t.firstHolders(s, limits.MaxRefusalClaims) }
 
 // firstHolders is holders with another limit.
 func (t *taskState) firstHolders(s *slot, limit int) []*claim {
@@ -213,7 +214,7 @@ func (t *taskState) effectsFilling(s *slot) []*claim {
 	}
 	first, start := slotEntry{bucket: bucket(group, s.class()), from: s.from}, *s
 	start.to = s.from + 1
-	resident := t.residentHolders(nil, &start, first, MaxRefusalClaims, passesNone)
-	archived := t.archivedHolders(nil, &start, first, MaxRefusalClaims, passesNone)
-	return effectsIn(s, firstInSearchOrder(append(resident, archived...), MaxRefusalClaims))
+	resident := t.residentHolders(nil, &start, first, limits.MaxRefusalClaims, passesNone)
+	archived := t.archivedHolders(nil, &start, first, limits.MaxRefusalClaims, passesNone)
+	return effectsIn(s, firstInSearchOrder(append(resident, archived...), limits.MaxRefusalClaims))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // standingPerPage is how many entries of the list of effects one page looks at.
@@ -17,7 +18,7 @@ func (t presenter) getStanding(r *v1.GetStandingRequest) *v1.Result {
 		page.Preview = rulebook{t}.preview(r.Preview)
 		return &v1.Result{Response: &v1.Result_GetStanding{GetStanding: page}}
 	}
-	seq, room, needs := r.AfterSeq, MaxPageBytes, 0
+	seq, room, needs := r.AfterSeq, limits.MaxPageBytes, 0
 	var wanted []*slot
 	if r.Overlapping != nil {
 		for _, spelled := range spellings(slotOf(r.Overlapping)) {
@@ -25,7 +26,7 @@ func (t presenter) getStanding(r *v1.GetStandingRequest) *v1.Result {
 		}
 	}
 	for _, at := range t.effectsAfter(seq, standingPerPage) {
-		if needs >= MaxNeeds || t.env.chunks.HasRead(t.env.tuning().PageReads) {
+		if needs >= limits.MaxNeeds || t.env.chunks.HasRead(t.env.tuning().PageReads) {
 			break
 		}
 		c := t.findClaim(t.claimAsOf(at).token)

@@ -7,6 +7,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/core"
 	"intentledger/internal/server/ledger/naming"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A state is a core.State, and has the number of a v1.ClaimState.
@@ -87,7 +88,7 @@ type terms struct {
 	fence            uint64
 	slot             // As stored and shown. Compare heldSlot, or a retry would miss an old spelling.
 	provider, budget string
-	trace            traceID
+	trace            requests.TraceID
 	// From level 2 on, a grant also keeps how its intent was spelled, and its provider's setting.
 	spelled, needsToken bool
 	spelling            uint32

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A sale is a booking, a charge or a hold, with the calls that follow it up. Each call is a part of the sale. A
@@ -22,11 +23,6 @@ const (
 	purposeRefund  = v1.Purpose_PURPOSE_REFUND
 	purposeCancel  = v1.Purpose_PURPOSE_CANCEL
 )
-
-func isFollowUp(purpose v1.Purpose) bool { return purpose >= purposeCapture }
-
-// followsUp reports whether a request states a capture, a release, an addition or a refund.
-func followsUp(r *v1.ClaimRequest) bool { return isFollowUp(r.GetTerms().GetPurpose()) }
 
 // stated is what a grant keeps of v1.Terms. A claim with no purpose and no currency has none.
 type stated struct {
@@ -130,7 +126,7 @@ func (t rulebook) uncaptured(effect *claim) bool {
 // keepsPlan reports whether a part only moves the money of a payment along. Such a part undoes no step, and
 // leaves nothing unfounded.
 func (t rulebook) keepsPlan(c *claim) bool {
-	return isFollowUp(c.purpose()) && c.purpose() != purposeAdd && t.isPayment(c)
+	return requests.IsFollowUp(c.purpose()) && c.purpose() != purposeAdd && t.isPayment(c)
 }
 
 // failed reports whether a part was made, and its provider has said since that it ended.
@@ -141,7 +137,7 @@ func (c *claim) statedInWords() string {
 	if c.purpose() == unstated {
 		return ""
 	}
-	words := strings.TrimSpace(fmt.Sprintf(", to %s %d %s", nameOf(c.purpose()), c.details().own, c.currency()))
+	words := strings.TrimSpace(fmt.Sprintf(", to %s %d %s", requests.PurposeName(c.purpose()), c.details().own, c.currency()))
 	if c.stated.key != "" {
 		words += " under the key " + c.stated.key
 	}
@@ -156,7 +152,7 @@ func (t presenter) showPart(c *claim) *v1.Part {
 	s, totals := c.stated, c.totals()
 	part := &v1.Part{
 		Purpose: s.purpose, Stated: s.purpose != unstated, Amount: c.amount, Currency: s.currency, Key: s.key, Sale: t.firstPart(c).tokenText(),
-		Paid: totals.paid, Held: totals.held, ReleasesRest: s.releasesRest, Failed: isFollowUp(s.purpose) && c.failed(),
+		Paid: totals.paid, Held: totals.held, ReleasesRest: s.releasesRest, Failed: requests.IsFollowUp(s.purpose) && c.failed(),
 		FailedCancels: c.details().failedCancels,
 	}
 	if part.Stated {

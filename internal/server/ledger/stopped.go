@@ -6,6 +6,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -213,7 +214,7 @@ func (x *call) listUndoneBy(s *step, why cause) {
 		changed := x.claimAt(ch.claim)
 		maker := x.mustFindStep(changed.stepName)
 		// An operator who imports an effect and its replacement says nothing of a step that has yet to run.
-		neverRan := (changed.imported() || changed.madeOutside()) && (maker.name == DefaultImportStep || why == causeImported && x.onlyImported(maker))
+		neverRan := (changed.imported() || changed.madeOutside()) && (maker.name == limits.DefaultImportStep || why == causeImported && x.onlyImported(maker))
 		if neverRan || maker.done() || maker.live() || maker.order() > ch.at || slices.Contains(undone, maker.name) {
 			continue
 		}

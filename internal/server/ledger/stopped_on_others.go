@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -39,7 +40,7 @@ func (x *call) listStoppedIfChangedByHand(c *claim) {
 	}
 	x.listStoppedOn(c.at)
 	for _, part := range x.partsOf(c) {
-		if part.stepName != DefaultImportStep {
+		if part.stepName != limits.DefaultImportStep {
 			x.listIfUndone(x.mustFindStep(part.stepName))
 		}
 	}

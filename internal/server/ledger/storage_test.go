@@ -12,6 +12,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 )
 
 func TestThePackageIsPure(t *testing.T) {
@@ -165,7 +166,7 @@ func TestFootprintIsNearTheTruth(t *testing.T) {
 }
 
 func TestOneLongAttemptKeepsItsPastOutOfMemory(t *testing.T) {
-	const effects = ledger.MaxListedClaims + 2000
+	const effects = limits.MaxListedClaims + 2000
 	r := newReplica(t, nil)
 	attempt, payload := r.begin("s", "a").Attempt, make([]byte, 100)
 	for i := range effects {
@@ -181,7 +182,7 @@ func TestOneLongAttemptKeepsItsPastOutOfMemory(t *testing.T) {
 	if got := verdict(r.run(repeat)); got != "CONFLICT" {
 		t.Errorf("an old claim_id got %s", got)
 	}
-	if retry := r.begin("s", "b"); len(retry.Inherited) != ledger.MaxListedClaims {
+	if retry := r.begin("s", "b"); len(retry.Inherited) != limits.MaxListedClaims {
 		t.Errorf("%d claims are inherited", len(retry.Inherited))
 	}
 }
@@ -211,7 +212,7 @@ func TestManyOverlapsAreListedAlike(t *testing.T) {
 			intent.Subject, intent.Span.To = "", from+1+rng.Int64N(300)
 		}
 		result := both(&v1.ClaimRequest{Attempt: attempt, ClaimId: fmt.Sprint(i), Intent: intent, Provider: "p"})
-		if len(result.GetError().GetRefusal().GetClaims()) == ledger.MaxRefusalClaims {
+		if len(result.GetError().GetRefusal().GetClaims()) == limits.MaxRefusalClaims {
 			full++
 		} else if c := result.GetClaim(); c.GetGranted() {
 			both(&v1.CommitRequest{Attempt: attempt, Token: c.Claim.Token})

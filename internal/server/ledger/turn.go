@@ -6,6 +6,8 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/advice"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // Rule 4: a turn is the calls that a model asks for at once. None is sent unless all pass a dry run, in
@@ -69,7 +71,7 @@ func (t rulebook) judgeTurn(s *step, r *v1.CheckTurnRequest) *turn {
 // goTogether reports whether two calls in a row may be sent at once: new bookings of one kind may.
 func goTogether(a, b *turnCall) bool {
 	isNew := func(c *turnCall) bool {
-		return c.request != nil && c.verdict.ruling == claimGranted && c.verdict.base == nil && len(c.Claim.Needs)+len(c.Claim.After) == 0 && !c.verdict.plannedTwice && !followsUp(c.Claim)
+		return c.request != nil && c.verdict.ruling == claimGranted && c.verdict.base == nil && len(c.Claim.Needs)+len(c.Claim.After) == 0 && !c.verdict.plannedTwice && !requests.FollowsUp(c.Claim)
 	}
 	return isNew(a) && isNew(b) && a.verdict.slot.kind == b.verdict.slot.kind
 }
@@ -128,7 +130,7 @@ func (u *turn) paysForOwed(c, other *turnCall) bool {
 }
 
 func (u *turn) onlyAccounts(c *turnCall) bool {
-	if c.request == nil || len(c.request.Needs) > 0 || amends(c.request) {
+	if c.request == nil || len(c.request.Needs) > 0 || requests.Amends(c.request) {
 		return false
 	}
 	v := u.judgeClaim(c.request)
@@ -137,7 +139,7 @@ func (u *turn) onlyAccounts(c *turnCall) bool {
 
 // meets reports whether the call claims something that a need names.
 func (c *turnCall) meets(need *v1.Need) bool {
-	return c.Claim != nil && need.Intent != nil && new(slotOf(c.Claim.Intent)).overlaps(new(slotOf(need.Intent)))
+	return c.Claim != nil && need.Intent != nil && requests.Overlap(c.Claim.Intent, need.Intent)
 }
 
 func (u *turn) judge(c *turnCall) {
@@ -204,19 +206,19 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	r.Needs, r.After = slices.DeleteFunc(r.Needs, u.books), slices.DeleteFunc(r.After, u.plans)
 	v.dry = dryRun{cancelled: slices.Clone(u.dry.cancelled), amended: u.dry.amended, beside: u.dry.beside, kept: u.dry.kept}
 	v.dry.refusedOver = u.dry.refusedOver
-	if p := u.onlyFollowedUp(func(sale *claim) bool { return sale.overlaps(&v.slot) }); p != nil && !followsUp(r) && !amends(r) {
+	if p := u.onlyFollowedUp(func(sale *claim) bool { return sale.overlaps(&v.slot) }); p != nil && !requests.FollowsUp(r) && !requests.Amends(r) {
 		v.dry.forgetFollowUps(p, p.released())
 	}
 	v.ruling = u.ruleOnClaim(r, v)
-	isHanded := v.ruling == claimExists && v.repeated != nil && v.retraces == nil && !followsUp(r)
+	isHanded := v.ruling == claimExists && v.repeated != nil && v.retraces == nil && !requests.FollowsUp(r)
 	if isHanded && !u.losesNeededToken(r) && u.outdates(v.claim, c.Claim.Needs) {
 		*v = claimVerdict{step: v.step, slot: v.slot, inTurn: c.Claim, unpriced: v.unpriced, losesNeed: v.losesNeed, dry: v.dry, mends: true}
 		v.ruling = u.ruleOnClaim(r, v)
 	}
-	if v.ruling == claimUnmet && followsUp(r) && len(lost) > 0 {
+	if v.ruling == claimUnmet && requests.FollowsUp(r) && len(lost) > 0 {
 		v.ruling = v.saleWouldBeLost(lost)
 	}
-	if v.ruling == claimGranted && followsUp(r) && v.stated == nil {
+	if v.ruling == claimGranted && requests.FollowsUp(r) && v.stated == nil {
 		v.ruling = u.judgeFollowUpOfPlanned(c)
 	}
 	if passes := v.ruling == claimExists || v.ruling == claimCancelsFirst; (v.ruling == claimGranted || passes) && u.losesNeededToken(r) {
@@ -229,9 +231,9 @@ func (u *turn) judgeClaimOfTurn(c *turnCall) {
 	if v.ruling == claimGranted {
 		v.ruling = u.judgeBookedNeeds(c)
 	}
-	if v.ruling == claimGranted && len(r.Needs) < len(c.Claim.Needs) && (v.stated != nil || !followsUp(r)) {
+	if v.ruling == claimGranted && len(r.Needs) < len(c.Claim.Needs) && (v.stated != nil || !requests.FollowsUp(r)) {
 		total := r.Amount
-		if followsUp(r) {
+		if requests.FollowsUp(r) {
 			total = v.atGrant.amount
 		}
 		v.ruling = u.judgeOwed(c, total)
@@ -305,14 +307,14 @@ func (u *turn) alters(base *claim) bool {
 		return false
 	}
 	change := c.verdict.asJudged(c.request)
-	onlyMovesMoney := followsUp(change) && change.Terms.Purpose != purposeAdd && u.isPayment(base)
+	onlyMovesMoney := requests.FollowsUp(change) && change.Terms.Purpose != purposeAdd && u.isPayment(base)
 	namesTotal := change.Amount != 0 || change.AmountIsZero
-	return amends(change) && !onlyMovesMoney && (namesTotal && change.Amount != base.amount || c.verdict.slot != base.heldSlot())
+	return requests.Amends(change) && !onlyMovesMoney && (namesTotal && change.Amount != base.amount || c.verdict.slot != base.heldSlot())
 }
 
 func (u *turn) sameClaim(a, b *v1.ClaimRequest) bool {
 	sameMaker := a.Provider == b.Provider && toolID{hashTool(a.Tool), a.ToolVariant}.sameTool(b)
-	return a.Intent.EqualVT(b.Intent) && a.Spelling == b.Spelling && sameMaker && a.Amount == b.Amount && u.env.requests.Same(a.Request, b.Request, b.Decimals) && !amends(b) && a.Terms.EqualVT(b.Terms)
+	return a.Intent.EqualVT(b.Intent) && a.Spelling == b.Spelling && sameMaker && a.Amount == b.Amount && u.env.requests.Same(a.Request, b.Request, b.Decimals) && !requests.Amends(b) && a.Terms.EqualVT(b.Terms)
 }
 
 // changes reports whether the calls so far would book or cancel something that a need names.
@@ -339,7 +341,7 @@ func (u *turn) refuseOldPrices() {
 		}
 		o := objection{kind: viewStale, view: u.viewOf(u.step, u.seen)}
 		for _, need := range c.verdict.needs {
-			if part := u.overtakenPart(need); part != nil && !slices.Contains(o.view.known, need.at) && len(o.claims) < MaxRefusalClaims {
+			if part := u.overtakenPart(need); part != nil && !slices.Contains(o.view.known, need.at) && len(o.claims) < limits.MaxRefusalClaims {
 				o.claims, o.shown = append(o.claims, part), append(o.shown, need.at)
 			}
 		}

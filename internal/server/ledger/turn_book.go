@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -33,9 +34,7 @@ const (
 	// maxApprovedAttempts bounds the earlier tries whose work an approval's view includes.
 	maxApprovedAttempts = 128
 	// A step forgets its oldest learned terms past this.
-	maxLearnedTerms = MaxTurnCalls
-	// maxShownAmounts bounds TurnCall.shown.
-	maxShownAmounts = 64
+	maxLearnedTerms = limits.MaxTurnCalls
 )
 
 // A turnBook is what an unfinished step remembers of its turns. Most steps have none, and its methods are safe on nil.

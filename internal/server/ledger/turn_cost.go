@@ -4,12 +4,13 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // Each call of a turn can cost as much as a claim, and a leader judges them all without a break. So their sum has limits too.
 const (
 	// MaxTurnNeeds bounds the effects that a turn's calls need between them, all of which its answer shows.
-	MaxTurnNeeds = MaxListedClaims
+	MaxTurnNeeds = limits.MaxListedClaims
 	// Each of these takes a leader about a quarter of a second.
 	maxTurnVisits, maxTurnReadBytes = 2_000_000, 256 << 20
 )
@@ -37,6 +38,6 @@ func (x *call) answerCallOfTurn(c *turnCall) *v1.Result {
 	if v.ruling != claimGranted {
 		return x.answerClaim(c.request, v)
 	}
-	answer := &v1.ClaimResponse{Granted: true, Refunded: x.refundedFor(v.asJudged(c.request), v), Needs: x.showList(v.needs, MaxNeeds, -1)}
+	answer := &v1.ClaimResponse{Granted: true, Refunded: x.refundedFor(v.asJudged(c.request), v), Needs: x.showList(v.needs, limits.MaxNeeds, -1)}
 	return &v1.Result{Response: &v1.Result_Claim{Claim: answer}}
 }

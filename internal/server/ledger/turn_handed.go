@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A call of a turn may be handed an effect that stands. Earlier calls can outdate that, and later ones count on it.
@@ -13,7 +14,7 @@ func (u *turn) outdates(effect *claim, needs []*v1.Need) bool {
 	if u.hasNeeds(effect) {
 		outgrows := func(c *turnCall) bool {
 			isWanted := func(wanted slot) bool { return wanted.overlaps(&c.verdict.slot) }
-			return c.verdict.ruling == claimGranted && !followsUp(c.request) && !amends(c.request) && slices.ContainsFunc(u.graph.at(effect.at).wants, isWanted)
+			return c.verdict.ruling == claimGranted && !requests.FollowsUp(c.request) && !requests.Amends(c.request) && slices.ContainsFunc(u.graph.at(effect.at).wants, isWanted)
 		}
 		return slices.ContainsFunc(u.standingNeeds(effect), u.loses) || slices.ContainsFunc(u.planned, outgrows)
 	}
@@ -37,7 +38,7 @@ func (u *turn) handedOutdated() *objection {
 // neither differs from it: its needs name a booking that the first was not for, or one of those has gone since.
 func (u *turn) repeatsPlanned(r *v1.ClaimRequest) bool {
 	i := slices.IndexFunc(u.planned, func(c *turnCall) bool { return c.verdict.ruling == claimGranted && u.sameClaim(c.request, r) })
-	if i < 0 || followsUp(r) || r.IfDiffers != v1.IfDiffers_IF_DIFFERS_REFUSE && !decidesItself(r) {
+	if i < 0 || requests.FollowsUp(r) || r.IfDiffers != v1.IfDiffers_IF_DIFFERS_REFUSE && !decidesItself(r) {
 		return i >= 0
 	}
 	first := u.planned[i]

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -66,7 +67,7 @@ func (u stepTurns) metDecline(approved *wire.CallTerms, q *question, turn *wire.
 // choseOtherwise reports whether the step has, since a question, made a waiting call or an effect that could take its place.
 // A train can take a flight's, but a mail only another mail's. A follow-up gives way only to an effect of its own kind.
 func (u stepTurns) choseOtherwise(waiting *wire.CallTerms, q *question) bool {
-	intent, followsUp := waiting.Unmade.Intent, isFollowUp(waiting.Money.GetPurpose())
+	intent, followsUp := waiting.Unmade.Intent, requests.IsFollowUp(waiting.Money.GetPurpose())
 	isSlight := intent != nil && intent.Span == nil && waiting.Amount != nil && *waiting.Amount == 0
 	return u.claimedSince(offset(q.At), func(c *claim) bool {
 		if u.env.Level >= wire.StatedLevel && !c.isFor(waiting) && slices.ContainsFunc(q.Calls, c.isFor) {

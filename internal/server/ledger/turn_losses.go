@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A charge with cancel_on_loss goes once its room is cancelled or gets another price. The later calls of that turn do not find it.
@@ -16,7 +17,7 @@ func (u *turn) loses(base *claim) bool { return u.dry.removes(base) || u.alters(
 func (u *turn) dropLostSales(r *v1.ClaimRequest, s *slot) (lost []*claim) {
 	displaces := r.Follows != nil || r.IfDiffers == v1.IfDiffers_IF_DIFFERS_REPLACE || r.IfDiffers == v1.IfDiffers_IF_DIFFERS_SWAP ||
 		r.IfDiffers == v1.IfDiffers_IF_DIFFERS_KEEP_OR_SWAP
-	if len(u.dry.cancelled) == 0 || displaces && !followsUp(r) && !amends(r) {
+	if len(u.dry.cancelled) == 0 || displaces && !requests.FollowsUp(r) && !requests.Amends(r) {
 		return nil
 	}
 	for _, sale := range u.holders(s) {
@@ -50,7 +51,7 @@ func (u *turn) goesWithNeeds(p *plannedSale) bool {
 	}
 	lostSince := func(base *claim) bool { return u.loses(base) && !p.founder.verdict.dry.cancels(base) }
 	reprices := func(c *turnCall) bool {
-		return c.verdict.ruling == claimGranted && followsUp(c.Claim) && c.Claim.Amount != 0 && !asksForPayment(c.Claim) && slices.ContainsFunc(r.Needs, c.meets)
+		return c.verdict.ruling == claimGranted && requests.FollowsUp(c.Claim) && c.Claim.Amount != 0 && !asksForPayment(c.Claim) && slices.ContainsFunc(r.Needs, c.meets)
 	}
 	return slices.ContainsFunc(u.standingFor(r.Needs), lostSince) || slices.ContainsFunc(u.planned[slices.Index(u.planned, p.founder)+1:], reprices)
 }

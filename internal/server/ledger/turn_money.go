@@ -6,6 +6,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/naming"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A turn's follow-ups add up. Of a charge of 300 a turn may refund 80 or 250, but if it asks for both, neither is sent.
@@ -144,7 +145,7 @@ func (u *turn) planSale(c *turnCall) {
 		return
 	}
 	p := &plannedSale{slot: v.slot, unpriced: v.unpriced, balance: balance{currency: v.stated.currency, isHold: v.stated.purpose == purposeHold}}
-	if isFollowUp(v.stated.purpose) {
+	if requests.IsFollowUp(v.stated.purpose) {
 		p.standing, p.balance = v.base, u.balanceOf(v.base)
 	} else {
 		p.unpriced = p.unpriced || v.stated.asked == 0 // Its provider may name the price.
@@ -187,7 +188,7 @@ func (d *dryRun) forgetFollowUps(p *plannedSale, gone bool) {
 
 // followsUpNew reports whether a call follows up a sale that only another call of the turn can open.
 func (u *turn) followsUpNew(c, other *turnCall) bool {
-	if !followsUp(c.Claim) || c.Claim.Terms.Of != "" || followsUp(other.Claim) || !other.meets(&v1.Need{Intent: c.Claim.Intent}) {
+	if !requests.FollowsUp(c.Claim) || c.Claim.Terms.Of != "" || requests.FollowsUp(other.Claim) || !other.meets(&v1.Need{Intent: c.Claim.Intent}) {
 		return false
 	}
 	wanted := slotOf(c.Claim.Intent)
@@ -206,7 +207,7 @@ func (u *turn) totalLeftBy(c *turnCall) int64 {
 			return plus(max(p.paid, 0), p.held)
 		}
 	}
-	if followsUp(c.request) {
+	if requests.FollowsUp(c.request) {
 		return 0
 	}
 	return c.verdict.asJudged(c.request).Amount
@@ -217,20 +218,20 @@ func (u *turn) totalLeftBy(c *turnCall) int64 {
 func (u *turn) atLikelyPrice(c *turnCall) *v1.ClaimRequest {
 	v := &c.verdict
 	r := v.asJudged(c.request)
-	if !v.unpriced || v.ruling != claimGranted || v.plannedTwice || r.Amount != 0 || followsUp(r) || amends(r) {
+	if !v.unpriced || v.ruling != claimGranted || v.plannedTwice || r.Amount != 0 || requests.FollowsUp(r) || requests.Amends(r) {
 		return r
 	}
 	var price int64
 	currency := v.currencyForAccounts(r)
 	for _, need := range u.standingFor(c.Claim.Needs) {
-		if !u.dry.cancels(need) && sameCurrency(need.currency(), currency) {
+		if !u.dry.cancels(need) && requests.SameCurrency(need.currency(), currency) {
 			price = plus(price, need.amount)
 		}
 	}
 	booksNeed := false
 	for _, other := range u.planned {
 		isNew := other != c && other.verdict.ruling != claimExists
-		if isNew && slices.ContainsFunc(c.Claim.Needs, other.meets) && sameCurrency(other.request.Terms.GetCurrency(), currency) {
+		if isNew && slices.ContainsFunc(c.Claim.Needs, other.meets) && requests.SameCurrency(other.request.Terms.GetCurrency(), currency) {
 			booksNeed, price = true, plus(price, u.totalLeftBy(other))
 		}
 	}

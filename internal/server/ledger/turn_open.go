@@ -8,6 +8,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -35,7 +37,7 @@ func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
 	for _, asked := range r.Calls {
 		c := callNamed(o.turn.Calls, asked.Id)
 		if c == nil {
-			c = &wire.CallProgress{Id: asked.Id, OpenEnded: asksOf(asked) == 0}
+			c = &wire.CallProgress{Id: asked.Id, OpenEnded: requests.AsksOf(asked) == 0}
 			o.turn.Calls = append(o.turn.Calls, c)
 		} else {
 			c.OpenEnded = true
@@ -61,7 +63,7 @@ func (o *opening) dryRun() *v1.CheckTurnRequest {
 	if slices.ContainsFunc(o.turn.Calls, ended) {
 		return nil
 	}
-	asks := slices.DeleteFunc(slices.Clone(r.Calls), func(c *v1.TurnCall) bool { return asksOf(c) == 0 })
+	asks := slices.DeleteFunc(slices.Clone(r.Calls), func(c *v1.TurnCall) bool { return requests.AsksOf(c) == 0 })
 	return &v1.CheckTurnRequest{Attempt: r.Attempt, Calls: asks, Seen: cmp.Or(o.turn.ApprovedView, r.Seen)}
 }
 
@@ -140,7 +142,7 @@ func (x *call) openTurn(r *v1.OpenTurnRequest) *v1.Result {
 // takeVerdicts takes those of the dry run, which has only the calls that ask for something.
 func (o *opening) takeVerdicts(dry []*v1.TurnVerdict) {
 	for i, asked := range o.request.Calls {
-		if asksOf(asked) > 0 {
+		if requests.AsksOf(asked) > 0 {
 			o.verdicts[i], dry = dry[0], dry[1:]
 		}
 	}
@@ -154,8 +156,8 @@ func (x *call) storeTurn(o *opening, passes bool) *v1.Result {
 			told.Rejected = append(told.Rejected, terms)
 		}
 	}
-	if len(s.turns.state().GetRejected())+len(told.Rejected) > MaxCallOutcomes {
-		return x.errorf(connect.CodeInvalidArgument, "%s/%s would have over %d rejected calls", x.key.Name, s.name, MaxCallOutcomes)
+	if len(s.turns.state().GetRejected())+len(told.Rejected) > limits.MaxCallOutcomes {
+		return x.errorf(connect.CodeInvalidArgument, "%s/%s would have over %d rejected calls", x.key.Name, s.name, limits.MaxCallOutcomes)
 	}
 	o.turn.Refused = !passes
 	last := uint32(len(o.verdicts))
@@ -167,7 +169,7 @@ func (x *call) storeTurn(o *opening, passes bool) *v1.Result {
 			c.End, c.OnlyHanded = callFailed, !c.OpenEnded && !asked.Unpriced
 		case verdict.GetCode() != 0, o.isNotAsApproved(asked):
 			c.End = max(c.End, callFailed) // So that the history shows which call stopped the turn.
-		case asksOf(asked) == 0, passes && asked.Queued && x.keepForQueued(s, verdict.Answer):
+		case requests.AsksOf(asked) == 0, passes && asked.Queued && x.keepForQueued(s, verdict.Answer):
 			c.Wave = last
 		}
 	}

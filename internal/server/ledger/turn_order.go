@@ -9,6 +9,8 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/advice"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -103,7 +105,7 @@ func (u stepTurns) placeOf(ref *v1.TurnRef) (p turnPlace) {
 		case end == callDone || c.Wave > first || c.Wave == p.call.Wave:
 		case c.Wave < first:
 			first, p.ahead = c.Wave, []string{c.Id}
-		case len(p.ahead) < MaxRefusalClaims:
+		case len(p.ahead) < limits.MaxRefusalClaims:
 			p.ahead = append(p.ahead, c.Id)
 		}
 	}
@@ -261,7 +263,7 @@ var resolveInTurn = &inTurn[*v1.ResolveRequest]{
 		return own
 	},
 	note: func(_ stepTurns, r *v1.ResolveRequest, result *v1.Result, c *wire.CallProgress) {
-		if stands := result.GetResolve().Claim.State == v1.ClaimState_CLAIM_STATE_COMMITTED; !cancels(r) && !stands {
+		if stands := result.GetResolve().Claim.State == v1.ClaimState_CLAIM_STATE_COMMITTED; !requests.Cancels(r) && !stands {
 			c.End = cmp.Or(c.End, callFailed)
 		} else if !c.OpenEnded && c.Claim == 0 {
 			c.End = cmp.Or(c.End, callDone)
@@ -295,7 +297,7 @@ func claimWith(r *v1.ClaimRequest, seq uint64, view string) *v1.ClaimRequest {
 }
 
 func (u stepTurns) seqForClaim(r *v1.ClaimRequest) uint64 {
-	return u.seqFor(append(u.firstHolders(new(slotOf(r.Intent)), MaxRefusalClaims), u.findClaimByText(r.Follows.GetToken()))...)
+	return u.seqFor(append(u.firstHolders(new(slotOf(r.Intent)), limits.MaxRefusalClaims), u.findClaimByText(r.Follows.GetToken()))...)
 }
 
 // seqFor skips nil.
@@ -352,7 +354,7 @@ func (u stepTurns) ending(turn *wire.OpenedTurn, was *wire.CallProgress, end v1.
 	c := was.CloneVT()
 	c.End = end
 	told := callsMoved(turn.At, c)
-	if end == callRejected && len(u.step.turns.Rejected) < MaxCallOutcomes {
+	if end == callRejected && len(u.step.turns.Rejected) < limits.MaxCallOutcomes {
 		told.Rejected = slices.DeleteFunc(u.turnFact(turn.At).GetOpened().Terms, func(terms *wire.CallTerms) bool { return terms.Id != c.Id })
 	}
 	return told

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A call may need or follow up what an earlier call of its turn has yet to make. These judge as much of that as is known.
@@ -18,7 +20,7 @@ func (u *turn) judgeBookedNeeds(c *turnCall) claimRuling {
 	}
 	var standing []*claim
 	for _, need := range booked {
-		for _, other := range u.firstHolders(new(slotOf(need.Intent)), MaxNeeds+len(v.dry.cancelled)) {
+		for _, other := range u.firstHolders(new(slotOf(need.Intent)), limits.MaxNeeds+len(v.dry.cancelled)) {
 			switch {
 			case v.dry.cancels(other) || other.flags.has(flagWrittenOff):
 			case !other.meetsNeeds():
@@ -28,7 +30,7 @@ func (u *turn) judgeBookedNeeds(c *turnCall) claimRuling {
 				standing = append(standing, other)
 			}
 		}
-		if len(v.needs)+len(standing) >= MaxNeeds {
+		if len(v.needs)+len(standing) >= limits.MaxNeeds {
 			v.unmet = &unmetNeed{intent: need.Intent, tooMany: true}
 			return claimUnmet
 		}
@@ -48,7 +50,7 @@ func (u *turn) notHanded(effects []*claim) []*claim {
 func (u *turn) unseenAmong(effects []*claim) *objection {
 	o := objection{kind: viewStale, view: u.viewOf(u.step, u.seen)}
 	for _, c := range effects {
-		if len(o.claims) < MaxRefusalClaims && !u.hasSeen(o.view, u.step, c) {
+		if len(o.claims) < limits.MaxRefusalClaims && !u.hasSeen(o.view, u.step, c) {
 			o.claims, o.shown = append(o.claims, c), append(o.shown, c.at)
 		}
 	}
@@ -127,7 +129,7 @@ func (u *turn) judgeOwed(c *turnCall, total int64) claimRuling {
 	}
 	r, after := c.request.CloneVT(), c.verdict
 	r.Needs, r.Amount = c.Claim.Needs, total
-	if followsUp(r) {
+	if requests.FollowsUp(r) {
 		r.Follows = &v1.Follows{How: v1.Succession_SUCCESSION_AMEND}
 	}
 	for _, other := range u.planned {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -24,7 +25,7 @@ func (t rulebook) leavingEffects(s *step) (leaving []*claim) {
 			}
 		}
 	}
-	return oldestOf(leaving, MaxRefusalClaims)
+	return oldestOf(leaving, limits.MaxRefusalClaims)
 }
 
 // lostEffects returns the first effects that a finished step counts on, and that others have cancelled.
@@ -37,7 +38,7 @@ func (t rulebook) lostEffects(s *step) (lost []*claim) {
 		if t.isLostTo(s, c) && !hasClaim(lost, c) {
 			lost = append(lost, c)
 		}
-		if len(lost) == MaxRefusalClaims {
+		if len(lost) == limits.MaxRefusalClaims {
 			break
 		}
 	}
@@ -144,15 +145,15 @@ func (t rulebook) claimsOfFinished(s *step) (own []offset) {
 }
 
 func (t rulebook) showStanding(gone []*claim) []*v1.Claim {
-	return t.showList(t.standingInPlaceOf(gone), MaxRefusalClaims, MaxRefusalPayloadBytes)
+	return t.showList(t.standingInPlaceOf(gone), limits.MaxRefusalClaims, limits.MaxRefusalPayloadBytes)
 }
 
 // standingInPlaceOf lists the effects that may have taken the place of some that were cancelled.
 func (t rulebook) standingInPlaceOf(gone []*claim) (standing []*claim) {
 	var searched []slot
-	for _, old := range gone[:min(len(gone), MaxRefusalClaims)] {
+	for _, old := range gone[:min(len(gone), limits.MaxRefusalClaims)] {
 		anyTime := old.heldSlot().atAnyTime()
-		if len(standing) >= MaxRefusalClaims || slices.Contains(searched, anyTime) {
+		if len(standing) >= limits.MaxRefusalClaims || slices.Contains(searched, anyTime) {
 			continue
 		}
 		searched = append(searched, anyTime)
@@ -162,7 +163,7 @@ func (t rulebook) standingInPlaceOf(gone []*claim) (standing []*claim) {
 			}
 		}
 	}
-	return standing[:min(len(standing), MaxRefusalClaims)]
+	return standing[:min(len(standing), limits.MaxRefusalClaims)]
 }
 
 // succeededByOther reports whether a step other than s has cancelled an effect, or is doing so.
@@ -180,7 +181,7 @@ func (t rulebook) lostSuccessions(s *step, claimed *slot, dry *dryRun) (lost []*
 	}
 	var onlyCancelled []string // Steps.
 	for _, c := range wanted {
-		if c.heldSlot().kind != claimed.kind || !t.succeededByOther(c, s) || len(lost) == MaxRefusalClaims {
+		if c.heldSlot().kind != claimed.kind || !t.succeededByOther(c, s) || len(lost) == limits.MaxRefusalClaims {
 			continue
 		}
 		switch owner := t.cancellerOf(c); {

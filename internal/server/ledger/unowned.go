@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -50,7 +52,7 @@ func (t rulebook) owedImports(s *step, kind string, dry *dryRun) (owed []*claim)
 		return nil
 	}
 	for _, at := range t.graph.unownedOfKind[kind] {
-		if len(owed) == MaxRefusalClaims {
+		if len(owed) == limits.MaxRefusalClaims {
 			break
 		}
 		if !t.owesImport(s, at) {
@@ -84,7 +86,7 @@ func (t rulebook) owesImportedAmendment(effect *claim, v *claimVerdict) bool {
 // repeatableImports returns the imported amendments of an effect that an attempt has yet to repeat. There are none once a
 // step has finished on the effect, or another step has amended it.
 func (t rulebook) repeatableImports(s *step, effect *claim) []*claim {
-	ofNoStep := func(part *claim) bool { return part.stepName == DefaultImportStep && part.imported() }
+	ofNoStep := func(part *claim) bool { return part.stepName == limits.DefaultImportStep && part.imported() }
 	isOpen := func(part *claim) bool {
 		amendedByStep := s.hasLink(linkRelies, part.at) && s.entry(t.graph.amendmentOf(part.at)) != nil
 		return ofNoStep(part) && (t.graph.at(part.at).unowned != "" || amendedByStep)
@@ -101,7 +103,7 @@ func (t rulebook) repeatableImports(s *step, effect *claim) []*claim {
 
 // repeatedImport returns the imported part that an amendment repeats, or nil.
 func (t rulebook) repeatedImport(r *v1.ClaimRequest, v *claimVerdict) *claim {
-	if !amends(r) {
+	if !requests.Amends(r) {
 		return nil
 	}
 	if part := t.repeatedBefore(v.step, &v.slot, r); part != nil {

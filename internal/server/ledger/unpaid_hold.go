@@ -1,6 +1,11 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
+)
 
 // A hold that has gone uncaptured excuses a failed capture only if nothing is left to pay for.
 
@@ -28,7 +33,7 @@ func (u stepTurns) wasPaidByAnother(hold *claim, needed []*claim) bool {
 				paysFor := u.standingNeeds(u.heir(paid))
 				leftOut := func(booking *claim) bool { return !hasClaim(paysFor, booking) }
 				inItsPlace := len(paysFor) > 0 && !slices.ContainsFunc(needed, leftOut) || len(paysFor) == 0 && u.graph.original(paid.at) > c.at
-				return inItsPlace && paid.stated.asked == c.stated.asked && sameCurrency(paid.currency(), c.currency())
+				return inItsPlace && paid.stated.asked == c.stated.asked && requests.SameCurrency(paid.currency(), c.currency())
 			})
 		case c.commitSeq != 0 && !c.failed() && u.heir(c).state == committed:
 			since = append(since, c)
@@ -52,7 +57,7 @@ func (t rulebook) arePaid(bookings, payments []*claim, hold *claim) bool {
 			continue
 		}
 		counted[c.at] = true
-		if len(bookings) == 0 || sameCurrency(c.currency(), bookings[0].currency()) {
+		if len(bookings) == 0 || requests.SameCurrency(c.currency(), bookings[0].currency()) {
 			due -= c.totals().paid + t.refundedOf(c)
 		} else if c.at > hold.at && c.heldSlot().kind == hold.heldSlot().kind { // No sum can be compared, but it has the hold's place.
 			return true
@@ -64,7 +69,7 @@ func (t rulebook) arePaid(bookings, payments []*claim, hold *claim) bool {
 // neededBy returns what stands of a hold's needs.
 func (t rulebook) neededBy(hold *claim) (bookings []*claim) {
 	for _, wanted := range t.graph.at(hold.at).wants {
-		for _, c := range t.firstHolders(&wanted, MaxNeeds-len(bookings)) {
+		for _, c := range t.firstHolders(&wanted, limits.MaxNeeds-len(bookings)) {
 			if c.state == committed && !hasClaim(bookings, c) {
 				bookings = append(bookings, c)
 			}
@@ -92,7 +97,7 @@ func (u stepTurns) standingNear(hold *claim, fits func(*claim) bool) (effects []
 			consider(u.claimOf(e))
 		}
 	}
-	for _, at := range u.effectsAfter(max(hold.commitSeq, MaxNeeds)-MaxNeeds, 2*MaxNeeds) {
+	for _, at := range u.effectsAfter(max(hold.commitSeq, limits.MaxNeeds)-limits.MaxNeeds, 2*limits.MaxNeeds) {
 		if c := u.claimAsOf(at); c.at > hold.at || c.stepName == hold.stepName {
 			consider(u.claimAt(c.at))
 		}

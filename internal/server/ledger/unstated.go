@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -41,8 +42,8 @@ const (
 
 func (t rulebook) whatIsUnstated(r *v1.ClaimRequest, currency string, v *claimVerdict) string {
 	switch purpose := r.Terms.GetPurpose(); {
-	case isFollowUp(purpose):
-	case amends(r):
+	case requests.IsFollowUp(purpose):
+	case requests.Amends(r):
 		return t.whatAmendmentLacks(r, currency, v)
 	case purpose == unstated && r.Intent.Kind == paymentKind:
 		return "a payment must say what it does with money; " + stateAPurpose

@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"intentledger/internal/server/ledger/limits"
+)
 
 // A closed task adopts what was found. If the close cancels, it then undoes the effects, newest first.
 
@@ -110,7 +114,7 @@ func (t rulebook) staysForNow(c *claim) bool {
 // waitsInRing reports whether a later effect waits, through others, for an earlier one that needs it. Every ring has such a pair.
 func (t rulebook) waitsInRing(later, earlier *claim) bool {
 	waiting, seen := []*claim{later}, map[offset]bool{later.at: true}
-	for i := 0; i < min(len(waiting), MaxNeeds); i++ {
+	for i := 0; i < min(len(waiting), limits.MaxNeeds); i++ {
 		for base := range t.namedByNeeds(waiting[i]) {
 			if t.hasBase(base.at, waiting[i]) {
 				continue

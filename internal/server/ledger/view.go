@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -23,9 +25,6 @@ type view struct {
 // viewOfFirstBegin stands for the oldest view that any attempt at a step can have had. It is for a caller whose own is lost.
 const viewOfFirstBegin = "0"
 
-// maxKnown bounds a view's text.
-const maxKnown = 256
-
 // A view's text is its numbers in hex, joined by dots. The position comes first, and has the floor
 // added, so that one from before a restore is never taken for a position after it.
 func (t rulebook) viewText(v view) string { return string(t.appendView(make([]byte, 0, 32), v)) }
@@ -36,34 +35,6 @@ func (t rulebook) appendView(text []byte, v view) []byte {
 		text = strconv.AppendUint(append(text, '.'), uint64(at), 16)
 	}
 	return text
-}
-
-// parseView appends a view's numbers to an empty list.
-func parseView(text string, numbers []offset) (_ []offset, ok bool) {
-	for part := range strings.SplitSeq(text, ".") {
-		n, err := strconv.ParseUint(part, 16, 64)
-		if err != nil || len(numbers) > maxKnown {
-			return nil, false
-		}
-		numbers = append(numbers, offset(n))
-	}
-	return numbers, true
-}
-
-// maxJoinedViews bounds how many views one request may bring.
-const maxJoinedViews = 1024
-
-// isViews reports whether a text is a view, or several joined by commas.
-func isViews(text string) bool {
-	if strings.Count(text, ",") >= maxJoinedViews {
-		return false
-	}
-	for one := range strings.SplitSeq(text, ",") {
-		if _, ok := parseView(one, make([]offset, 0, 8)); !ok {
-			return false
-		}
-	}
-	return true
 }
 
 // viewOf reads the view that a step's live attempt has sent. With none, it has seen the task as of its Begin.
@@ -84,7 +55,7 @@ func (t rulebook) viewOf(s *step, text string) view {
 }
 
 func (t rulebook) readView(text string) view {
-	numbers, _ := parseView(text, nil) // Prepare has checked it.
+	numbers, _ := requests.ParseView(text, nil) // Prepare has checked it.
 	position := numbers[0] - offset(t.floor())
 	if numbers[0] <= offset(t.floor()) || position > t.history.End() {
 		return view{position: 1} // It is not of this history, so it shows nothing of it.
@@ -159,7 +130,7 @@ func (t rulebook) resultOutdated(s *step, seen string) *objection {
 	o := objection{kind: viewStale, view: t.viewOf(s, seen)}
 	add := func(c *claim) {
 		t.env.visits++
-		if c != nil && len(o.claims) < MaxRefusalClaims && t.unfoundedUnseen(c, s, o.view) {
+		if c != nil && len(o.claims) < limits.MaxRefusalClaims && t.unfoundedUnseen(c, s, o.view) {
 			o.claims, o.shown = append(o.claims, c), append(o.shown, t.graph.at(c.at).unfoundedAt)
 		}
 	}
@@ -232,7 +203,7 @@ func (t rulebook) isMadeAgain(ch *change, s *step, wanted *slot) bool {
 // addIfUnseen adds a change that the view lacks. With a slot, it must be to an effect that overlaps that.
 func (o *objection) addIfUnseen(t rulebook, s *step, ch *change, within *slot) {
 	t.env.visits++
-	if len(o.claims) == MaxRefusalClaims || o.view.knows(ch, s) || slices.Contains(o.shown, ch.at) {
+	if len(o.claims) == limits.MaxRefusalClaims || o.view.knows(ch, s) || slices.Contains(o.shown, ch.at) {
 		return
 	}
 	if c := t.changedEffect(ch); c != nil && (within == nil || c.overlaps(within)) {
@@ -292,7 +263,7 @@ func (o *objection) addAdditions(t rulebook, s *step, bases []*claim, need *slot
 	if len(o.claims) == 0 && s.turns.state().GetResumed() != nil {
 		wasMet = true
 	}
-	for i := 0; wasMet && i < len(added) && len(o.claims) < MaxRefusalClaims; i++ {
+	for i := 0; wasMet && i < len(added) && len(o.claims) < limits.MaxRefusalClaims; i++ {
 		o.claims, o.shown = append(o.claims, added[i]), append(o.shown, added[i].at)
 	}
 }
@@ -333,7 +304,7 @@ func (t rulebook) news(s *step, v view) []*claim {
 	}
 	o.view = v
 	for _, changes := range [...][]*change{since(noticed, v.position), since(t.changeLog.all, v.position)} {
-		for i := 0; i < len(changes) && len(o.claims) < MaxRefusalClaims; i++ {
+		for i := 0; i < len(changes) && len(o.claims) < limits.MaxRefusalClaims; i++ {
 			o.addIfUnseen(t, s, changes[i], nil)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A step cancels a room's charge, which had a refund of 20, and finishes. The task now does without that charge, so the 20 come
@@ -71,7 +72,7 @@ func (t rulebook) waivedRefunds(effect *claim, r *v1.ClaimRequest, v *claimVerdi
 	if !r.Terms.GetNet() || r.Terms.Purpose == purposeBook || len(v.needs) == 0 {
 		return 0
 	}
-	if followsUp(r) {
+	if requests.FollowsUp(r) {
 		if effect == nil {
 			return 0
 		}

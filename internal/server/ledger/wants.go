@@ -8,6 +8,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
 
@@ -199,7 +200,7 @@ func (t rulebook) wanting(effect *claim, index wantsIndex) iter.Seq[offset] {
 // namedByNeeds yields the other claims that a claim's needs name now, uncommitted ones too. One may come twice.
 // Each want yields enough of them to include some that the claim was not made for.
 func (t rulebook) namedByNeeds(c *claim) iter.Seq[*claim] {
-	return t.firstNamedByNeeds(c, len(t.graph.at(c.at).needs)+MaxRefusalClaims)
+	return t.firstNamedByNeeds(c, len(t.graph.at(c.at).needs)+limits.MaxRefusalClaims)
 }
 
 func (t rulebook) firstNamedByNeeds(c *claim, perWant int) iter.Seq[*claim] {

@@ -6,6 +6,7 @@ import (
 
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // What a restore and a standby share of loading histories into a cluster.
@@ -15,7 +16,7 @@ const (
 	loadBytes = 256 << 10
 	// An entry grows up to mostLoadBytes so as to end with a whole request. That is just under what a node takes in one
 	// message, and over what a task can gain at one moment: the largest request, and the 2 MiB that may be uncommitted before it.
-	mostLoadBytes    = ledger.MaxRequestBytes + 3<<20
+	mostLoadBytes    = limits.MaxRequestBytes + 3<<20
 	maxUnsavedAtNode = 64 << 20
 )
 

@@ -9,7 +9,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/api/intentledger/v1/ledgerv1connect"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/tools/apiclient"
 	"intentledger/internal/tools/localcluster"
 	"intentledger/internal/tools/localcluster/clustertest"
@@ -40,7 +40,7 @@ type dyingRelay struct {
 
 func (d dyingRelay) CopyTasks(ctx context.Context, r *v1.CopyTasksRequest) (*v1.CopyTasksResponse, error) {
 	response, err := d.StandbyClient.CopyTasks(ctx, r)
-	if err == nil && len(r.Entry) > ledger.MaxPayloadBytes {
+	if err == nil && len(r.Entry) > limits.MaxPayloadBytes {
 		d.die()
 	}
 	return response, err
@@ -63,7 +63,7 @@ func TestAPromotionDuringACatchUpLeavesWholeRequests(t *testing.T) {
 		for i := range roomsAtOnce {
 			room := fmt.Sprint("room ", group*roomsAtOnce+i)
 			rooms.Claims = append(rooms.Claims, &v1.ClaimRequest{
-				Attempt: attempt, ClaimId: room, Provider: "hotel", Intent: &v1.Intent{Kind: "lodging", Subject: room}, Request: make([]byte, ledger.MaxPayloadBytes),
+				Attempt: attempt, ClaimId: room, Provider: "hotel", Intent: &v1.Intent{Kind: "lodging", Subject: room}, Request: make([]byte, limits.MaxPayloadBytes),
 			})
 		}
 		ask(t, first.Client.Ledger.ClaimAll, rooms)

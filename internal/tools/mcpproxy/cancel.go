@@ -14,7 +14,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
-	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/tools/jsondoc"
 	"intentledger/internal/tools/rules"
 )
@@ -88,7 +88,7 @@ func (c *Config) offersCancel(claim *client.Claim) bool {
 	}
 	for _, t := range c.Tools {
 		usesStep := t.Amends == nil && pattern(t.Step, func(p rules.Part) bool { return p.Source != "" }).MatchString(claim.Step)
-		if usesStep || claim.Step == ledger.DefaultImportStep && rules.SameName(t.Kind, claim.Intent.Kind) {
+		if usesStep || claim.Step == limits.DefaultImportStep && rules.SameName(t.Kind, claim.Intent.Kind) {
 			return true
 		}
 	}

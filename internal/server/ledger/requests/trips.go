@@ -1,4 +1,4 @@
-package ledger
+package requests
 
 import (
 	"fmt"
@@ -7,13 +7,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/limits"
 )
 
 // These check the requests by which effects depend on each other, go together, and are reported on.
 
-func (c *checker) needs(field string, needs []*v1.Need) {
-	each(c, field, needs, MaxNeeds, func(need *v1.Need) {
-		switch c.text(".key", need.GetKey(), MaxNameBytes); {
+func (c *Checker) needs(field string, needs []*v1.Need) {
+	each(c, field, needs, limits.MaxNeeds, func(need *v1.Need) {
+		switch c.text(".key", need.GetKey(), limits.MaxNameBytes); {
 		case need.GetKey() != "" && (field != "after" || need.Intent == nil):
 			c.fail(".key", "goes only in after, with an intent")
 		case need.GetIntent() == nil:
@@ -26,13 +27,13 @@ func (c *checker) needs(field string, needs []*v1.Need) {
 	})
 }
 
-func (c *checker) claimAll(r *v1.ClaimAllRequest) {
+func (c *Checker) ClaimAll(r *v1.ClaimAllRequest) {
 	if len(r.GetClaims()) == 0 {
 		c.fail("claims", "is empty")
 	}
-	c.count("claims", len(r.GetClaims()), MaxGroupClaims)
+	c.count("claims", len(r.GetClaims()), limits.MaxGroupClaims)
 	for i := 0; i < len(r.GetClaims()) && c.ok(); i++ {
-		c.claim(r.Claims[i])
+		c.Claim(r.Claims[i])
 		if c.ok() {
 			c.member(r.Claims[i], r.Claims[:i])
 		}
@@ -42,13 +43,12 @@ func (c *checker) claimAll(r *v1.ClaimAllRequest) {
 	}
 }
 
-func (c *checker) member(r *v1.ClaimRequest, earlier []*v1.ClaimRequest) {
-	wanted := slotOf(r.Intent)
-	overlaps := func(other *v1.ClaimRequest) bool { return new(slotOf(other.Intent)).overlaps(&wanted) }
+func (c *Checker) member(r *v1.ClaimRequest, earlier []*v1.ClaimRequest) {
+	overlaps := func(other *v1.ClaimRequest) bool { return Overlap(other.Intent, r.Intent) }
 	switch {
 	case r.Follows != nil || r.Dry != nil:
 		c.fail("follows", "and dry are not for the claims of a group")
-	case followsUp(r):
+	case FollowsUp(r):
 		c.fail("terms.purpose", "must be BOOK, CHARGE or HOLD in a group")
 	case len(earlier) == 0:
 	case slices.ContainsFunc(earlier, func(other *v1.ClaimRequest) bool { return mixesCurrencies(r, other) }):
@@ -64,15 +64,15 @@ func (c *checker) member(r *v1.ClaimRequest, earlier []*v1.ClaimRequest) {
 	}
 }
 
-func (c *checker) report(r *v1.ReportRequest) {
+func (c *Checker) Report(r *v1.ReportRequest) {
 	c.name("token", r.GetToken())
 	c.enum("outcome", int32(r.GetOutcome()), v1.Report_name)
 	c.payload("receipt", r.GetReceipt())
 	c.reportTerms(r)
-	c.text("task", r.GetTask(), MaxNameBytes)
+	c.text("task", r.GetTask(), limits.MaxNameBytes)
 }
 
-func (c *checker) view(field, text string) {
+func (c *Checker) view(field, text string) {
 	if text == "" {
 		return
 	}
@@ -81,18 +81,18 @@ func (c *checker) view(field, text string) {
 	}
 }
 
-func (c *checker) requires(intents []*v1.Intent) {
-	each(c, "requires", intents, MaxRequires, func(intent *v1.Intent) { c.intent(": ", intent) })
+func (c *Checker) requires(intents []*v1.Intent) {
+	each(c, "requires", intents, limits.MaxRequires, func(intent *v1.Intent) { c.intent(": ", intent) })
 }
 
-func (c *checker) callOutcome(outcome *v1.CallOutcome) {
+func (c *Checker) callOutcome(outcome *v1.CallOutcome) {
 	c.enum(".end", int32(outcome.GetEnd()), v1.CallEnd_name)
 	if outcome.GetEnd() == v1.CallEnd_CALL_END_FAILED {
 		c.intent(".", outcome.Intent)
 	}
-	c.text(".token", outcome.GetToken(), MaxNameBytes)
-	c.text(".terms.key", outcome.GetTerms().GetKey(), MaxNameBytes)
-	each(c, ".in_the_way", outcome.GetInTheWay(), MaxRefusalClaims, func(token string) { c.name("", token) })
+	c.text(".token", outcome.GetToken(), limits.MaxNameBytes)
+	c.text(".terms.key", outcome.GetTerms().GetKey(), limits.MaxNameBytes)
+	each(c, ".in_the_way", outcome.GetInTheWay(), limits.MaxRefusalClaims, func(token string) { c.name("", token) })
 }
 
 // spellingOf hashes a kind and a subject as they were sent. It is never 0, which stands for the folded spelling.
@@ -100,7 +100,7 @@ func spellingOf(kind, subject string) uint32 {
 	return uint32(xxhash.Sum64String(kind+"\x00"+subject)) | 1
 }
 
-func (c *checker) getStanding(r *v1.GetStandingRequest) {
+func (c *Checker) GetStanding(r *v1.GetStandingRequest) {
 	c.name("task", r.GetTask())
 	if r.GetPreview() != nil {
 		c.call(r.Preview)

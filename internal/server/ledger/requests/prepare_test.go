@@ -1,4 +1,4 @@
-package ledger_test
+package requests_test
 
 import (
 	"fmt"
@@ -12,8 +12,11 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/wire"
 )
+
+var largest = make([]byte, limits.MaxPayloadBytes)
 
 // validOps has every operation, with every string and payload set.
 var validOps = []string{
@@ -81,7 +84,7 @@ func TestPrepareChecksEveryField(t *testing.T) {
 	if len(validOps) != oneof.Fields().Len() {
 		t.Fatal("an operation is not covered")
 	}
-	longest := strings.Repeat("é", ledger.MaxNameBytes/2)
+	longest := strings.Repeat("é", limits.MaxNameBytes/2)
 	for _, text := range validOps {
 		op := parseOp(t, text)
 		request := op.ProtoReflect().Get(op.ProtoReflect().WhichOneof(oneof)).Message()
@@ -127,10 +130,10 @@ func TestPrepareRefuses(t *testing.T) {
 		{"lease_ms", `{"begin": {"task": "t", "step": "s", "attemptId": "a", "leaseMs": 86400001}}`},
 		{"wait_ms", `{"pollChores": {"provider": "p", "waitMs": 3600001}}`},
 		{"working[1]", `{"pollChores": {"provider": "p", "working": ["a", ""]}}`},
-		{"working has", `{"pollChores": {"provider": "p", "working": [` + many(`"a"`, ledger.MaxWorkingChores) + `]}}`},
-		{"attempts has", `{"renew": {"attempts": [` + many("ATTEMPT", ledger.MaxRenewAttempts) + `]}}`},
-		{"findings has", `{"settle": {"findings": [` + many("{}", ledger.MaxFindings) + `]}}`},
-		{"decisions has", claim(`"intent": {"kind": "k"}, "decisions": [` + many("{}", ledger.MaxClaimDecisions) + `]`)},
+		{"working has", `{"pollChores": {"provider": "p", "working": [` + many(`"a"`, limits.MaxWorkingChores) + `]}}`},
+		{"attempts has", `{"renew": {"attempts": [` + many("ATTEMPT", limits.MaxRenewAttempts) + `]}}`},
+		{"findings has", `{"settle": {"findings": [` + many("{}", limits.MaxFindings) + `]}}`},
+		{"decisions has", claim(`"intent": {"kind": "k"}, "decisions": [` + many("{}", limits.MaxClaimDecisions) + `]`)},
 		{"intent.kind", claim(`"amount": 1`)},
 		{"intent.kind", claim(`"intent": {"kind": " \u3000"}`)},
 		{"intent.subject", claim(`"intent": {"kind": "k", "subject": "` + strings.Repeat("\ufdfa", 10) + `"}`)},
@@ -143,7 +146,7 @@ func TestPrepareRefuses(t *testing.T) {
 		{"chore_timeout_ms", `{"setProvider": {"name": "p", "choreTimeoutMs": 86400001}}`},
 		{"findings[0].outcome", finding(`"choreId": "c"`)},
 		{"findings[0].note", finding(`"outcome": 1, "manual": true, "note": " "`)},
-		{"findings[0].note", finding(`"outcome": 1, "manual": true, "note": "` + strings.Repeat("x", ledger.MaxNoteBytes+1) + `"`)},
+		{"findings[0].note", finding(`"outcome": 1, "manual": true, "note": "` + strings.Repeat("x", limits.MaxNoteBytes+1) + `"`)},
 	} {
 		requireInvalid(t, parseOp(t, c[1]), c[0])
 	}
@@ -152,7 +155,7 @@ func TestPrepareRefuses(t *testing.T) {
 	huge.GetClaim().Decisions = slices.Repeat([]*v1.Decision{{Key: "k", Value: largest}}, 8)
 	requireInvalid(t, huge, "the request")
 	budgets := map[string]int64{}
-	for i := range ledger.MaxBudgets + 1 {
+	for i := range limits.MaxBudgets + 1 {
 		budgets[fmt.Sprint(i)] = 0
 	}
 	requireInvalid(t, wire.OpOf(&v1.SetTaskRequest{Task: "t", Budgets: budgets}), "budgets has")

@@ -1,16 +1,16 @@
-package ledger
+package requests
 
 import (
 	"encoding/hex"
 	"strings"
 )
 
-// A traceID is the W3C trace in which a claim was made. As in that standard, zero means none.
+// A TraceID is the W3C trace in which a claim was made. As in that standard, zero means none.
 // No rule may compare it: a retry runs in another trace, and must still be handed the first effect.
-type traceID [16]byte
+type TraceID [16]byte
 
-// parseTraceID takes the empty string for none.
-func parseTraceID(text string) (id traceID, ok bool) {
+// ParseTraceID takes the empty string for none.
+func ParseTraceID(text string) (id TraceID, ok bool) {
 	if text == "" {
 		return id, true
 	}
@@ -21,8 +21,8 @@ func parseTraceID(text string) (id traceID, ok bool) {
 	return id, err == nil
 }
 
-func (id traceID) String() string {
-	if id == (traceID{}) {
+func (id TraceID) String() string {
+	if id == (TraceID{}) {
 		return ""
 	}
 	return hex.EncodeToString(id[:])

@@ -1,6 +1,7 @@
-package ledger
+// Package limits has the sizes that requests and replies keep to, and the defaults of requests.
+package limits
 
-// Limits on requests. Prepare refuses what is past them as invalid_argument.
+// Limits on requests. Package requests refuses what is past them as invalid_argument.
 const (
 	MaxNameBytes      = 256 // Any id or name, which must also be valid UTF-8.
 	MaxPayloadBytes   = 1 << 20
@@ -20,6 +21,10 @@ const (
 	MaxBudgets        = 1_000
 	MaxFindings       = 1_000
 	MaxWorkingChores  = 10_000
+	MaxAccounts       = 8 // That one claim may name.
+	MaxAccountRules   = 64
+	MaxSpanUnits      = 32          // The kinds that a Retention names.
+	MaxShownAmounts   = 64          // In TurnCall.shown.
 	MaxBatchSize      = MaxFindings // So that one Settle can answer a whole batch.
 
 	MaxLeaseMs        = 24 * 3_600_000
@@ -28,7 +33,7 @@ const (
 	MaxRetentionMs    = 100 * 365 * 24 * 3_600_000
 )
 
-// Defaults, which Prepare fills in for zero.
+// Defaults, which package requests fills in for zero.
 const (
 	DefaultLeaseMs        = 5_000
 	DefaultListLimit      = 1_000
