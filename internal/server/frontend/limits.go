@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"intentledger/internal/server/budget"
+	ledgerlimits "intentledger/internal/server/ledger/limits"
 )
 
 // Every limit on clients is in this file, and listed in docs/api.md. Limits on the fields

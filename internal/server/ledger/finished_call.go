@@ -40,7 +40,7 @@ func (x *call) refuseOtherCall(r *v1.BeginRequest) *v1.Result {
 		if asked.Terms.GetPurpose() == purposeCharge && x.onlyHeld(effect) {
 			return false
 		}
-		if effect.stepName == r.Step && isFollowUp(effect.purpose()) { // Its result is not the receipt of the sale's other parts.
+		if effect.stepName == r.Step && requests.IsFollowUp(effect.purpose()) { // Its result is not the receipt of the sale's other parts.
 			return x.answersCall(effect, asked, r.Step)
 		}
 		return slices.ContainsFunc(x.partsOf(effect), func(part *claim) bool { return x.answersCall(part, asked, r.Step) })

@@ -163,7 +163,7 @@ func (t folder) fold(f *fact, s *step, c *claim, o Observer) {
 }
 
 func (s *step) weight() int {
-	return stepWeight + 8*len(s.attemptIDs) + 48*len(s.decisions) + 24*len(s.claims) + 16*len(s.seqs) + s.turns.weight() + s.book.weight()
+	return stepWeight + 8*len(s.attemptIDs) + 48*len(s.decisions) + 24*len(s.claims) + 16*len(s.seqs) + s.turns.Weight() + s.book.weight()
 }
 
 func (t folder) foldBegan(f *fact, s *step, o Observer) {
@@ -190,7 +190,7 @@ func (t folder) foldBegan(f *fact, s *step, o Observer) {
 func (t folder) foldEnded(f *fact, s *step, o Observer) {
 	t.recoverOrder(s)
 	t.live.Remove(s.began)
-	s.began, s.seqs, s.repeats, s.turns = 0, nil, nil, s.turns.afterAttempt()
+	s.began, s.seqs, s.repeats, s.turns = 0, nil, nil, s.turns.AfterAttempt()
 	s.book = s.book.afterAttempt()
 	if f.cause == causeFinished {
 		s.linkEarlyClaims(f.at)

@@ -106,7 +106,7 @@ func (t rulebook) lastChange() (unixMs int64, writtenOff []offset, awaitsApprova
 	for at := offset(0); at < t.history.End(); {
 		var f fact
 		switch at = t.read(at, &f); {
-		case f.kind == factTurn && t.closure == nil && len(t.stepOf(f.attempt).turns.state().GetPaused()) > 0:
+		case f.kind == factTurn && t.closure == nil && len(t.stepOf(f.attempt).turns.State().GetPaused()) > 0:
 			return 0, nil, true
 		case f.kind != factBorn:
 			unixMs = max(unixMs, t.bornMs+f.ms)

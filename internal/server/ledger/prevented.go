@@ -28,7 +28,7 @@ func (x *call) notePreventedCall(v *claimVerdict) {
 	}
 	isRetry, isHanded := effect.stepName == s.name, v.ruling == claimExists
 	switch {
-	case isRetry && (effect.at > s.began || s.turns.state().GetResumed() != nil): // Its own call, or one from before its pause.
+	case isRetry && (effect.at > s.began || s.turns.State().GetResumed() != nil): // Its own call, or one from before its pause.
 	case isRetry && isHanded:
 		x.notePrevented(s.began, effect, v1.Prevention_PREVENTION_RETRY_HANDED)
 	case isRetry:

@@ -8,6 +8,7 @@ import (
 	"intentledger/internal/server/ledger/core"
 	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/server/ledger/requests"
+	"intentledger/internal/server/ledger/turns"
 )
 
 // A state is a core.State, and has the number of a v1.ClaimState.
@@ -187,10 +188,10 @@ type step struct {
 	seqs       []highestSeq // Of the live attempt, by series.
 	repeats    []repeat     // Of the live attempt.
 
-	links   *links    // Nil for most.
-	turns   *turnBook // Likewise.
-	book    *callBook // Likewise.
-	noticed *noticed  // Nil until the task has a change log.
+	links   *links      // Nil for most.
+	turns   *turns.Book // Likewise.
+	book    *callBook   // Likewise.
+	noticed *noticed    // Nil until the task has a change log.
 
 	decisionBytes int
 	owed          int // Claims that the latest attempt has yet to account for.
@@ -268,6 +269,14 @@ func (s *step) countOwed() {
 	for i := range s.claims {
 		s.owed += count(s.claims[i].owed())
 	}
+}
+
+// firstThat returns nil if nothing matches.
+func firstThat[T any](list []*T, matches func(*T) bool) *T {
+	if i := slices.IndexFunc(list, matches); i >= 0 {
+		return list[i]
+	}
+	return nil
 }
 
 func count(b bool) int {

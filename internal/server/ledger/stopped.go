@@ -117,7 +117,7 @@ func (t rulebook) mayBeDropped(s *step) bool {
 
 // pausedBy reports whether an attempt has asked a person for an approval. Its release is then no failure.
 func (s *step) pausedBy(attempt offset) bool {
-	return slices.ContainsFunc(s.turns.state().GetPaused(), func(p *wire.PausedState) bool { return offset(p.At) > attempt })
+	return slices.ContainsFunc(s.turns.State().GetPaused(), func(p *wire.PausedState) bool { return offset(p.At) > attempt })
 }
 
 // listClaims lists up to so many of the newest claims that are left of a stopped step. It returns how many.

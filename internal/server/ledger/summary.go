@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger/history"
+	"intentledger/internal/server/ledger/turns"
 )
 
 // A summary lets Open skip the history up to its end.
@@ -26,7 +27,7 @@ func (t *Task) codeWholeState(c *codec) {
 	s.codeState(c)
 	t.graph.codeNodes(c)
 	for _, step := range s.live {
-		step.codeTurns(c)
+		turns.Code(c, &step.turns)
 		step.codeCallBook(c)
 	}
 }
@@ -97,7 +98,7 @@ const firstBeginTag = 0xfb
 func (s *step) codeRecord(c *codec) {
 	s.code(c)
 	history.Optional(c, firstBeginTag, &s.first)
-	s.codeTurns(c)
+	turns.Code(c, &s.turns)
 	s.signed.code(c)
 	s.codeCallBook(c)
 	if c.Reading && len(c.Buf) == 0 || !c.Reading && len(s.repeats) == 0 {

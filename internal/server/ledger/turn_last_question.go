@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"intentledger/internal/server/ledger/requests"
+	"intentledger/internal/server/ledger/turns"
 	"intentledger/internal/server/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 // stillAsked returns the calls of the step's last question that hold up a run which does not carry it on.
 // A run whose approval's id is lost may be the answer.
 func (u stepTurns) stillAsked() []*wire.CallTerms {
-	paused, resumed := u.step.turns.state().GetPaused(), u.step.turns.state().GetResumed()
+	paused, resumed := u.step.turns.State().GetPaused(), u.step.turns.State().GetResumed()
 	isOld := u.env.Level < wire.StatedLevel
 	if len(paused) == 0 || resumed != nil && (resumed.Turn == 0 || isOld) {
 		return nil
@@ -24,15 +25,15 @@ func (u stepTurns) stillAsked() []*wire.CallTerms {
 	}
 	turn := u.turnCutShort(q)
 	return slices.DeleteFunc(slices.Clone(q.Calls), func(terms *wire.CallTerms) bool {
-		answer := q.answerTo(terms.Id)
-		waits := answer == callUnderWay || answer == callDone && turn != nil && !u.metDecline(terms, q, turn)
+		answer := q.AnswerTo(terms.Id)
+		waits := answer == turns.UnderWay || answer == turns.Done && turn != nil && !u.metDecline(terms, q, turn)
 		return terms.Wording == 0 || terms.Unmade == nil || !waits || u.choseOtherwise(terms, q)
 	})
 }
 
 // turnCutShort returns the last turn on a question's answer, if it passed and its attempt has ended. Otherwise it is nil,
 // since the model has been told of a refusal.
-func (u stepTurns) turnCutShort(q *question) (last *wire.OpenedTurn) {
+func (u stepTurns) turnCutShort(q *turns.Question) (last *wire.OpenedTurn) {
 	if len(q.Answered) == 0 || u.env.Level < wire.StatedLevel {
 		return nil
 	}
@@ -45,7 +46,7 @@ func (u stepTurns) turnCutShort(q *question) (last *wire.OpenedTurn) {
 		if u.read(at, &f); f.kind != factTurn {
 			continue
 		}
-		if turn := u.turnFact(uint64(at)).GetOpened(); turn.GetQuestion() == q.At {
+		if turn := u.TurnFact(uint64(at)).GetOpened(); turn.GetQuestion() == q.At {
 			if last = turn; turn.Refused || at > u.step.began {
 				last = nil
 			}
@@ -55,8 +56,8 @@ func (u stepTurns) turnCutShort(q *question) (last *wire.OpenedTurn) {
 }
 
 // metDecline reports whether a provider has declined an approved call, or one that its turn was to make first.
-func (u stepTurns) metDecline(approved *wire.CallTerms, q *question, turn *wire.OpenedTurn) bool {
-	waveOf := func(terms *wire.CallTerms) uint32 { return callNamed(turn.Calls, terms.Id).GetWave() }
+func (u stepTurns) metDecline(approved *wire.CallTerms, q *turns.Question, turn *wire.OpenedTurn) bool {
+	waveOf := func(terms *wire.CallTerms) uint32 { return turns.CallNamed(turn.Calls, terms.Id).GetWave() }
 	return u.claimedSince(offset(q.At), func(c *claim) bool {
 		return c.failure == declined && slices.ContainsFunc(q.Calls, func(other *wire.CallTerms) bool {
 			return c.isFor(other) && (other == approved || waveOf(other) < waveOf(approved))
@@ -66,7 +67,7 @@ func (u stepTurns) metDecline(approved *wire.CallTerms, q *question, turn *wire.
 
 // choseOtherwise reports whether the step has, since a question, made a waiting call or an effect that could take its place.
 // A train can take a flight's, but a mail only another mail's. A follow-up gives way only to an effect of its own kind.
-func (u stepTurns) choseOtherwise(waiting *wire.CallTerms, q *question) bool {
+func (u stepTurns) choseOtherwise(waiting *wire.CallTerms, q *turns.Question) bool {
 	intent, followsUp := waiting.Unmade.Intent, requests.IsFollowUp(waiting.Money.GetPurpose())
 	isSlight := intent != nil && intent.Span == nil && waiting.Amount != nil && *waiting.Amount == 0
 	return u.claimedSince(offset(q.At), func(c *claim) bool {

@@ -7,6 +7,7 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/turns"
 )
 
 func mailAndCar(a *v1.Attempt, number int) *v1.OpenTurnRequest {
@@ -22,7 +23,7 @@ func TestAnAttemptForgetsItsEndedTurnsAndBoundsTheOthers(t *testing.T) {
 	r := newReplica(t, nil)
 	a := r.begin("s", "a").Attempt
 	waiting := r.must(mailAndCar(a, 0)).GetOpenTurn().Turn
-	for i := 1; i <= 3*ledger.MaxOpenTurns; i++ {
+	for i := 1; i <= 3*turns.MaxOpenTurns; i++ {
 		turn := r.must(mailAndCar(a, i)).GetOpenTurn().Turn
 		r.must(&v1.EndTurnCallRequest{Attempt: a, Call: &v1.TurnRef{Turn: turn, Call: "mail"}, End: v1.TurnCallEnd_TURN_CALL_END_FAILED})
 		r.flush()
@@ -35,13 +36,13 @@ func TestAnAttemptForgetsItsEndedTurnsAndBoundsTheOthers(t *testing.T) {
 	if refusal := r.run(car).GetError().GetRefusal(); len(refusal.GetAhead()) != 1 {
 		t.Errorf("the oldest turn is still under way, but its second call is answered %v", refusal)
 	}
-	for i := range ledger.MaxOpenTurns - 1 {
+	for i := range turns.MaxOpenTurns - 1 {
 		r.must(mailAndCar(a, -1-i))
 	}
 	if answer := verdict(r.run(car)); answer != "UNRESOLVED" {
 		t.Errorf("with as many turns under way as there may be, the oldest one's call is %s", answer)
 	}
-	r.must(mailAndCar(a, -ledger.MaxOpenTurns))
+	r.must(mailAndCar(a, -turns.MaxOpenTurns))
 	if answer := verdict(r.run(car)); answer != "WITHHELD" {
 		t.Errorf("with one more, it is %s", answer)
 	}
@@ -52,7 +53,7 @@ func TestAStepForgetsItsOldestPauses(t *testing.T) {
 	for _, limit := range []struct {
 		kept int
 		memo []byte
-	}{{ledger.MaxPausedTurns, nil}, {ledger.MaxPausedBytes/len(largest) - 1, largest}} {
+	}{{turns.MaxPausedTurns, nil}, {turns.MaxPausedBytes/len(largest) - 1, largest}} {
 		r := newReplica(t, nil)
 		a := r.begin("s", "a").Attempt
 		var ids []string

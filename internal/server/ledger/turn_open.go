@@ -10,6 +10,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/ledger/requests"
+	"intentledger/internal/server/ledger/turns"
 	"intentledger/internal/server/wire"
 )
 
@@ -17,7 +18,7 @@ import (
 type opening struct {
 	stepTurns
 	request  *v1.OpenTurnRequest
-	question *question // The paused turn that it answers, or nil.
+	question *turns.Question // The paused turn that it answers, or nil.
 	turn     *wire.OpenedTurn
 	verdicts []*v1.TurnVerdict // One for each of the request's calls. Nil until it is judged.
 }
@@ -26,16 +27,16 @@ type opening struct {
 func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
 	o := &opening{stepTurns: u, request: r, verdicts: make([]*v1.TurnVerdict, len(r.Calls))}
 	o.turn = &wire.OpenedTurn{RequestId: xxhash.Sum64String(r.RequestId), Terms: u.termsOf(r.Calls)}
-	o.turn.ApprovedView = u.step.turns.open(u.turnAt(r.Within.GetTurn())).GetApprovedView()
+	o.turn.ApprovedView = u.step.turns.OpenAt(u.turnAt(r.Within.GetTurn())).GetApprovedView()
 	if r.Approval != "" {
 		if o.question = u.question(r.Approval); o.question == nil {
 			return nil
 		}
-		o.turn.ApprovedView = u.viewText(u.with(u.viewOf(u.step, o.question.viewFor(r.Calls)), u.triesOn(o.question)...))
+		o.turn.ApprovedView = u.viewText(u.with(u.viewOf(u.step, o.question.ViewFor(r.Calls)), u.triesOn(o.question)...))
 		o.turn.Question = o.question.At
 	}
 	for _, asked := range r.Calls {
-		c := callNamed(o.turn.Calls, asked.Id)
+		c := turns.CallNamed(o.turn.Calls, asked.Id)
 		if c == nil {
 			c = &wire.CallProgress{Id: asked.Id, OpenEnded: requests.AsksOf(asked) == 0}
 			o.turn.Calls = append(o.turn.Calls, c)
@@ -44,22 +45,22 @@ func (u stepTurns) openingOf(r *v1.OpenTurnRequest) *opening {
 		}
 		c.OpenEnded, c.End = c.OpenEnded || asked.OpenEnded, max(c.End, asked.End)
 		c.Edited = o.turn.Question != 0 && o.isOnlyEdited(asked)
-		if o.question.answerTo(asked.Id) == callRejected {
-			c.End = callRejected
+		if o.question.AnswerTo(asked.Id) == turns.Rejected {
+			c.End = turns.Rejected
 		}
 	}
 	return o
 }
 
 // triesOn returns the attempts whose work is no news to a question's approved turn.
-func (u stepTurns) triesOn(q *question) []offset {
-	return append(q.tries(), u.step.began)
+func (u stepTurns) triesOn(q *turns.Question) []offset {
+	return append(q.Tries(), u.step.began)
 }
 
 // dryRun is nil if the turn is stopped before the ledger has judged it.
 func (o *opening) dryRun() *v1.CheckTurnRequest {
 	r := o.request
-	ended := func(c *wire.CallProgress) bool { return c.End != callUnderWay }
+	ended := func(c *wire.CallProgress) bool { return c.End != turns.UnderWay }
 	if slices.ContainsFunc(o.turn.Calls, ended) {
 		return nil
 	}
@@ -77,7 +78,7 @@ func (o *opening) isNotAsApproved(asked *v1.TurnCall) bool {
 	wasAsked := false
 	for _, then := range o.question.Calls {
 		if then.Id == asked.Id {
-			if then.Unmade == nil || sameTerms(then, now[0]) { // What is not known yet is judged at the claim.
+			if then.Unmade == nil || turns.SameTerms(then, now[0]) { // What is not known yet is judged at the claim.
 				return false
 			}
 			wasAsked = true
@@ -92,7 +93,7 @@ func (o *opening) isOnlyEdited(asked *v1.TurnCall) bool {
 		return asked.Edited
 	}
 	hasMoved := func(then *wire.CallTerms) bool { return then.Amount != nil && *then.Amount != *asked.UneditedAmount }
-	return asked.Edited && !slices.ContainsFunc(o.question.termsFor(asked.Id), hasMoved)
+	return asked.Edited && !slices.ContainsFunc(o.question.TermsFor(asked.Id), hasMoved)
 }
 
 func (t rulebook) openTurnWaits(r *v1.OpenTurnRequest) bool {
@@ -124,7 +125,7 @@ func (x *call) openTurn(r *v1.OpenTurnRequest) *v1.Result {
 		response.Passes = judged.GetCheckTurn().Passes && !slices.ContainsFunc(r.Calls, o.isNotAsApproved)
 		o.takeVerdicts(judged.GetCheckTurn().Verdicts)
 	}
-	stored := firstThat(s.turns.state().GetOpen(), func(u *wire.OpenedTurn) bool { return u.RequestId == o.turn.RequestId })
+	stored := firstThat(s.turns.State().GetOpen(), func(u *wire.OpenedTurn) bool { return u.RequestId == o.turn.RequestId })
 	if stored == nil && !x.waitable {
 		if refusal := x.storeTurn(o, response.Passes); refusal != nil {
 			return refusal
@@ -133,7 +134,7 @@ func (x *call) openTurn(r *v1.OpenTurnRequest) *v1.Result {
 	}
 	if stored != nil {
 		response.Turn = x.turnID(offset(stored.At))
-		response.Passes = response.Passes && !o.isStopped(stored)
+		response.Passes = response.Passes && !o.judge().IsStopped(stored)
 	}
 	x.completeVerdicts(o, stored, response.Passes)
 	return &v1.Result{Response: &v1.Result_OpenTurn{OpenTurn: response}}
@@ -150,25 +151,25 @@ func (o *opening) takeVerdicts(dry []*v1.TurnVerdict) {
 
 // storeTurn gives each call its wave, and records the turn. It returns nil, or why it could not.
 func (x *call) storeTurn(o *opening, passes bool) *v1.Result {
-	s, told := o.step, &wire.TurnFact{Kind: &wire.TurnFact_Opened{Opened: o.turn}, Forgets: o.turnsToForget()}
+	s, told := o.step, &wire.TurnFact{Kind: &wire.TurnFact_Opened{Opened: o.turn}, Forgets: o.judge().TurnsToForget(o.turnAt(o.request.Within.GetTurn()))}
 	for _, terms := range o.turn.Terms {
-		if callNamed(o.turn.Calls, terms.Id).End == callRejected {
+		if turns.CallNamed(o.turn.Calls, terms.Id).End == turns.Rejected {
 			told.Rejected = append(told.Rejected, terms)
 		}
 	}
-	if len(s.turns.state().GetRejected())+len(told.Rejected) > limits.MaxCallOutcomes {
+	if len(s.turns.State().GetRejected())+len(told.Rejected) > limits.MaxCallOutcomes {
 		return x.errorf(connect.CodeInvalidArgument, "%s/%s would have over %d rejected calls", x.key.Name, s.name, limits.MaxCallOutcomes)
 	}
 	o.turn.Refused = !passes
 	last := uint32(len(o.verdicts))
 	for i, asked := range o.request.Calls {
-		c, verdict := callNamed(o.turn.Calls, asked.Id), o.verdicts[i]
+		c, verdict := turns.CallNamed(o.turn.Calls, asked.Id), o.verdicts[i]
 		c.Wave = max(c.Wave, verdict.GetWave())
 		switch {
 		case verdict.GetAnswer().GetDiffers():
-			c.End, c.OnlyHanded = callFailed, !c.OpenEnded && !asked.Unpriced
+			c.End, c.OnlyHanded = turns.Failed, !c.OpenEnded && !asked.Unpriced
 		case verdict.GetCode() != 0, o.isNotAsApproved(asked):
-			c.End = max(c.End, callFailed) // So that the history shows which call stopped the turn.
+			c.End = max(c.End, turns.Failed) // So that the history shows which call stopped the turn.
 		case requests.AsksOf(asked) == 0, passes && asked.Queued && x.keepForQueued(s, verdict.Answer):
 			c.Wave = last
 		}
@@ -177,7 +178,7 @@ func (x *call) storeTurn(o *opening, passes bool) *v1.Result {
 		x.answerQuestion(s, o.question, o.turn.Calls)
 		x.rejectGuarded(s, o.question, told.Rejected)
 		if !passes {
-			told.Learned = lessonsOf(o.question.Calls, o.turn.Terms...)
+			told.Learned = turns.LessonsOf(o.question.Calls, o.turn.Terms...)
 		}
 	}
 	x.recordTurn(s, told)
@@ -195,26 +196,14 @@ func (x *call) keepForQueued(s *step, answer *v1.ClaimResponse) bool {
 	return true
 }
 
-// turnsToForget returns the turns that have ended, but for the newest. A client need not report the end of a last wave, so
-// some never do. Past the limit the oldest go as well, except the one that this turn is within.
-func (o *opening) turnsToForget() (forgotten []uint64) {
-	open, within := o.step.turns.state().GetOpen(), o.turnAt(o.request.Within.GetTurn())
-	for _, turn := range open[:max(0, len(open)-keptTurns)] {
-		if offset(turn.At) != within && (len(open)-len(forgotten) >= MaxOpenTurns || o.hasEnded(turn)) {
-			forgotten = append(forgotten, turn.At)
-		}
-	}
-	return forgotten
-}
-
 // completeVerdicts refuses the calls that may not be sent, if the dry run has not. stored is nil if the turn may yet pass.
 func (x *call) completeVerdicts(o *opening, stored *wire.OpenedTurn, passes bool) {
 	for i, asked := range o.request.Calls {
-		verdict, c := cmp.Or(o.verdicts[i], &v1.TurnVerdict{}), callNamed(stored.GetCalls(), asked.Id)
+		verdict, c := cmp.Or(o.verdicts[i], &v1.TurnVerdict{}), turns.CallNamed(stored.GetCalls(), asked.Id)
 		var failure *v1.Error
 		switch {
 		case passes || verdict.Code != 0 || c.GetOnlyHanded():
-		case c.GetEnd() != callRejected && o.isNotAsApproved(asked):
+		case c.GetEnd() != turns.Rejected && o.isNotAsApproved(asked):
 			failure = x.refuseOtherTerms(o.termsOf([]*v1.TurnCall{asked})[0]).GetError()
 		default:
 			failure = x.refuseWithheld(asked.Id, c).GetError()

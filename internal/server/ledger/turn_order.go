@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"connectrpc.com/connect/v2"
@@ -11,6 +10,7 @@ import (
 	"intentledger/internal/server/advice"
 	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/server/ledger/requests"
+	"intentledger/internal/server/ledger/turns"
 	"intentledger/internal/server/wire"
 )
 
@@ -19,11 +19,8 @@ import (
 //
 // A call that has started is never held back again, so that it can end what it began, or try once more.
 
-// endOf says how a call has ended. Unless that is recorded, its claim shows it.
-func (u stepTurns) endOf(call *wire.CallProgress) v1.TurnCallEnd {
-	if call.End != callUnderWay || call.Claim == 0 {
-		return call.End
-	}
+// EndOfClaim implements turns.Task.
+func (u stepTurns) EndOfClaim(call *wire.CallProgress) v1.TurnCallEnd {
 	c := u.claimAt(offset(call.Claim))
 	var swapped *claim // A swap is done once the old effect has gone.
 	if u.graph.at(c.at).how == relSwaps && c.stepName == u.step.name {
@@ -31,95 +28,25 @@ func (u stepTurns) endOf(call *wire.CallProgress) v1.TurnCallEnd {
 	}
 	switch {
 	case c.state == claimed || c.state == inDoubt || c.state == found:
-		return callUnderWay
+		return turns.UnderWay
 	case c.commitSeq == 0 || c.flags.has(flagDisputed):
-		return callFailed
+		return turns.Failed
 	case swapped != nil && swapped.state.holds() && swapped.state != cancelling:
-		return callFailed
+		return turns.Failed
 	case swapped != nil && swapped.state == cancelling, call.OpenEnded:
-		return callUnderWay
+		return turns.UnderWay
 	}
-	return callDone
-}
-
-// ends yields the calls of a turn with their ends. It looks up no claim of a wave that is known to have succeeded.
-func (u stepTurns) ends(turn *wire.OpenedTurn) func(yield func(*wire.CallProgress, v1.TurnCallEnd) bool) {
-	var reached uint32
-	for _, c := range turn.Calls {
-		if c.Started {
-			reached = max(reached, c.Wave)
-		}
-	}
-	return func(yield func(*wire.CallProgress, v1.TurnCallEnd) bool) {
-		for _, c := range turn.Calls {
-			end := cmp.Or(c.End, callDone)
-			if c.Wave >= reached {
-				end = u.endOf(c)
-			}
-			if !yield(c, end) {
-				return
-			}
-		}
-	}
-}
-
-func (u stepTurns) isStopped(turn *wire.OpenedTurn) bool {
-	for _, end := range u.ends(turn) {
-		if end == callFailed || end == callRejected {
-			return true
-		}
-	}
-	return turn.Refused
-}
-
-func (u stepTurns) hasEnded(turn *wire.OpenedTurn) bool {
-	stopped := u.isStopped(turn)
-	for c, end := range u.ends(turn) {
-		if end == callUnderWay && (c.Started || !stopped) {
-			return false
-		}
-	}
-	return true
-}
-
-// A turnPlace is where a call stands in its turn.
-type turnPlace struct {
-	turn     *wire.OpenedTurn   // Nil if the attempt does not have it.
-	call     *wire.CallProgress // Nil too if the turn has no such call.
-	withheld bool
-	ahead    []string // The calls of the first wave that it waits for.
-}
-
-func (u stepTurns) placeOf(ref *v1.TurnRef) (p turnPlace) {
-	p.turn = u.step.turns.open(u.turnAt(ref.Turn))
-	p.call = callNamed(p.turn.GetCalls(), ref.Call)
-	if p.call.GetStarted() {
-		return p
-	}
-	if p.withheld = p.call == nil || u.isStopped(p.turn); p.withheld {
-		return p
-	}
-	first := p.call.Wave
-	for c, end := range u.ends(p.turn) {
-		switch {
-		case end == callDone || c.Wave > first || c.Wave == p.call.Wave:
-		case c.Wave < first:
-			first, p.ahead = c.Wave, []string{c.Id}
-		case len(p.ahead) < limits.MaxRefusalClaims:
-			p.ahead = append(p.ahead, c.Id)
-		}
-	}
-	return p
+	return turns.Done
 }
 
 func (u stepTurns) hasSucceeded(ref *v1.TurnRef) bool {
-	c := u.placeOf(ref).call
-	return c != nil && u.endOf(c) == callDone
+	c := u.judge().PlaceOf(u.turnAt(ref.Turn), ref.Call).Call
+	return c != nil && u.judge().EndOf(c) == turns.Done
 }
 
 // refuseWithheld takes nil for a call that is not stored.
 func (x *call) refuseWithheld(id string, c *wire.CallProgress) *v1.Result {
-	if c.GetEnd() != callRejected {
+	if c.GetEnd() != turns.Rejected {
 		result := x.refuse(v1.Reason_REASON_WITHHELD, nil, "call %s is not sent, because another call of its turn failed or was refused", id)
 		advice.Complete(result.GetError(), false)
 		return result
@@ -148,16 +75,16 @@ type inTurn[R interface{ GetAttempt() *v1.Attempt }] struct {
 //
 // A request that has waited for its turn was numbered before those that went ahead of it. It is no late copy, so it
 // takes on their seq.
-func (k *inTurn[R]) admitted(u stepTurns, r R, p turnPlace) (R, *wire.CallProgress) {
-	c := p.call.CloneVT()
+func (k *inTurn[R]) admitted(u stepTurns, r R, p turns.Place) (R, *wire.CallProgress) {
+	c := p.Call.CloneVT()
 	if !c.Started {
 		c.Started, c.Seq = true, k.seq(u, r)
 	}
-	if u.endOf(c) == callFailed { // Its next claim must not hide that.
-		c.End = callFailed
+	if u.judge().EndOf(c) == turns.Failed { // Its next claim must not hide that.
+		c.End = turns.Failed
 	}
-	if c.Seq != 0 || p.turn.ApprovedView != "" {
-		r = k.with(r, c.Seq, p.turn.ApprovedView)
+	if c.Seq != 0 || p.Turn.ApprovedView != "" {
+		r = k.with(r, c.Seq, p.Turn.ApprovedView)
 	}
 	return r, c
 }
@@ -167,9 +94,9 @@ func (k *inTurn[R]) blocked(t rulebook, r R) bool {
 	if k.ref(r) == nil || !s.runs(r.GetAttempt().Epoch) {
 		return k.waits(t, r)
 	}
-	p := t.turnsOf(s).placeOf(k.ref(r))
-	if p.withheld || len(p.ahead) > 0 {
-		return !p.withheld
+	p := t.turnsOf(s).judge().PlaceOf(t.turnAt(k.ref(r).Turn), k.ref(r).Call)
+	if p.Withheld || len(p.Ahead) > 0 {
+		return !p.Withheld
 	}
 	r, _ = k.admitted(t.turnsOf(s), r, p)
 	return k.waits(t, r)
@@ -188,18 +115,18 @@ func (k *inTurn[R]) applyInOrder(x *call, r R, ref *v1.TurnRef) *v1.Result {
 	if !u.step.runs(a.Epoch) {
 		return x.fenced(u.step, a.Step, a.Epoch)
 	}
-	p := u.placeOf(ref)
+	p := u.judge().PlaceOf(u.turnAt(ref.Turn), ref.Call)
 	switch {
-	case p.turn != nil && p.call == nil:
+	case p.Turn != nil && p.Call == nil:
 		return x.unknownTurnCall(ref)
-	case p.withheld && p.call.GetOnlyHanded() && k.onlyHanded != nil && k.onlyHanded(x.rulebook, r):
+	case p.Withheld && p.Call.GetOnlyHanded() && k.onlyHanded != nil && k.onlyHanded(x.rulebook, r):
 		return k.rule(x, r)
-	case p.withheld:
-		return x.refuseWithheld(ref.Call, p.call)
-	case len(p.ahead) > 0:
+	case p.Withheld:
+		return x.refuseWithheld(ref.Call, p.Call)
+	case len(p.Ahead) > 0:
 		x.waitable = true
-		result := x.refuse(v1.Reason_REASON_UNRESOLVED, nil, "call %s waits for %s of its turn", ref.Call, strings.Join(p.ahead, ", "))
-		result.GetError().Refusal.Ahead = p.ahead
+		result := x.refuse(v1.Reason_REASON_UNRESOLVED, nil, "call %s waits for %s of its turn", ref.Call, strings.Join(p.Ahead, ", "))
+		result.GetError().Refusal.Ahead = p.Ahead
 		return result
 	}
 	r, c := k.admitted(u, r, p)
@@ -207,14 +134,14 @@ func (k *inTurn[R]) applyInOrder(x *call, r R, ref *v1.TurnRef) *v1.Result {
 	result := k.rule(x, r)
 	switch {
 	case x.waitable:
-		c.Started = p.call.Started || x.history.End() != before
+		c.Started = p.Call.Started || x.history.End() != before
 	case result.GetError() != nil:
-		c.End = cmp.Or(c.End, callFailed)
+		c.End = cmp.Or(c.End, turns.Failed)
 	default:
 		k.note(u, r, result, c)
 	}
-	if c.Started && !c.EqualVT(p.call) {
-		x.recordTurn(u.step, callsMoved(p.turn.At, c))
+	if c.Started && !c.EqualVT(p.Call) {
+		x.recordTurn(u.step, turns.CallsMoved(p.Turn.At, c))
 	}
 	return result
 }
@@ -264,9 +191,9 @@ var resolveInTurn = &inTurn[*v1.ResolveRequest]{
 	},
 	note: func(_ stepTurns, r *v1.ResolveRequest, result *v1.Result, c *wire.CallProgress) {
 		if stands := result.GetResolve().Claim.State == v1.ClaimState_CLAIM_STATE_COMMITTED; !requests.Cancels(r) && !stands {
-			c.End = cmp.Or(c.End, callFailed)
+			c.End = cmp.Or(c.End, turns.Failed)
 		} else if !c.OpenEnded && c.Claim == 0 {
-			c.End = cmp.Or(c.End, callDone)
+			c.End = cmp.Or(c.End, turns.Done)
 		}
 	},
 }
@@ -282,7 +209,7 @@ var subTurnInTurn = &inTurn[*v1.OpenTurnRequest]{
 	note: func(_ stepTurns, _ *v1.OpenTurnRequest, result *v1.Result, c *wire.CallProgress) {
 		c.OpenEnded = true
 		if !result.GetOpenTurn().Passes {
-			c.End = cmp.Or(c.End, callFailed)
+			c.End = cmp.Or(c.End, turns.Failed)
 		}
 	},
 }
@@ -312,11 +239,11 @@ func (u stepTurns) seqFor(effects ...*claim) (highest uint64) {
 
 // noteClaim keeps the call's own claim, if its tool makes another from within the provider call.
 func (u stepTurns) noteClaim(answer *v1.ClaimResponse, c *wire.CallProgress) {
-	if c.Claim == 0 || c.OpenEnded || u.endOf(c) != callUnderWay {
+	if c.Claim == 0 || c.OpenEnded || u.judge().EndOf(c) != turns.UnderWay {
 		c.Claim = uint64(u.findClaimByText(cmp.Or(answer.AmendedTo, answer.Claim).Token).at)
 	}
 	if answer.Differs {
-		c.End = cmp.Or(c.End, callFailed)
+		c.End = cmp.Or(c.End, turns.Failed)
 	}
 }
 
@@ -326,36 +253,22 @@ func (x *call) endTurnCall(r *v1.EndTurnCallRequest) *v1.Result {
 		return x.fenced(s, r.Attempt.Step, r.Attempt.Epoch)
 	}
 	u := x.turnsOf(s)
-	if turn := s.turns.open(x.turnAt(r.Call.Turn)); turn != nil {
-		c := callNamed(turn.Calls, r.Call.Call)
+	if turn := s.turns.OpenAt(x.turnAt(r.Call.Turn)); turn != nil {
+		c := turns.CallNamed(turn.Calls, r.Call.Call)
 		if c == nil {
 			return x.unknownTurnCall(r.Call)
 		}
-		if told := u.ending(turn, c, r.End); told != nil {
+		if told := u.judge().Ending(turn, c, r.End); told != nil {
 			x.recordTurn(s, told)
 		}
 	} else if q := u.question(r.Call.Turn); q != nil {
-		if r.End != callRejected {
+		if r.End != turns.Rejected {
 			return x.errorf(connect.CodeInvalidArgument, "end: turn %s is paused, so its calls can only be REJECTED", r.Call.Turn)
 		}
-		x.answerQuestion(s, q, []*wire.CallProgress{{Id: r.Call.Call, End: callRejected}})
+		x.answerQuestion(s, q, []*wire.CallProgress{{Id: r.Call.Call, End: turns.Rejected}})
 	}
 	if !x.answer {
 		return nil
 	}
 	return &v1.Result{Response: &v1.Result_EndTurnCall{EndTurnCall: &v1.EndTurnCallResponse{}}}
-}
-
-// ending is nil if a caller's word on a call adds nothing. It cannot make a success of what the ledger has not seen succeed.
-func (u stepTurns) ending(turn *wire.OpenedTurn, was *wire.CallProgress, end v1.TurnCallEnd) *wire.TurnFact {
-	if was.End != callUnderWay || end == callDone && (!was.OpenEnded || u.endOf(was) == callFailed) {
-		return nil
-	}
-	c := was.CloneVT()
-	c.End = end
-	told := callsMoved(turn.At, c)
-	if end == callRejected && len(u.step.turns.Rejected) < limits.MaxCallOutcomes {
-		told.Rejected = slices.DeleteFunc(u.turnFact(turn.At).GetOpened().Terms, func(terms *wire.CallTerms) bool { return terms.Id != c.Id })
-	}
-	return told
 }

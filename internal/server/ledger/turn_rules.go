@@ -8,19 +8,26 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/ledger/turns"
 	"intentledger/internal/server/wire"
 )
 
 // A stored turn is the calls that a model asked for at once, or a question to a person. turn.go judges the calls dry.
 // turn_open.go stores them, turn_order.go holds them to their order, and approval.go pauses and resumes them.
+// Each asks package turns, which has the step's book of turns.
 
-// stepTurns judges the turns of one step, and records nothing.
+// stepTurns is the turns.Task of one step, with the rules of turns that need more of the task than that. It records nothing.
 type stepTurns struct {
 	rulebook
 	step *step
 }
 
 func (t rulebook) turnsOf(s *step) stepTurns { return stepTurns{t, s} }
+
+// judge holds the step's book as it is now. It costs an allocation, so the usual path tests for a book first.
+func (u stepTurns) judge() turns.Judge {
+	return turns.Judge{Book: u.step.turns, Since: u.step.order(), Task: u}
+}
 
 // turnID names the turn that was opened or paused at an offset. The floor keeps an id from before a restore from
 // naming a later turn. The hash keeps one task's id from naming a turn of another, whose history may be just as long.
@@ -48,21 +55,28 @@ func (t *factLog) turnAt(id string) offset {
 	return 0
 }
 
-func (t *factLog) turnFact(at uint64) *wire.TurnFact {
+// TurnFact implements turns.Task.
+func (u stepTurns) TurnFact(at uint64) *wire.TurnFact {
 	var f fact
-	t.readKind(offset(at), factTurn, &f)
-	return turnFactOf(&f)
+	u.readKind(offset(at), factTurn, &f)
+	return turns.DecodeFact(f.at, f.payload)
+}
+
+// factTurn is stored from level 5 on. Its payload is a wire.TurnFact.
+const factTurn factKind = 20
+
+func (s *step) foldTurn(f *fact) {
+	if s.turns == nil {
+		s.turns = &turns.Book{}
+	}
+	s.turns.Fold(f.at, f.attempt, f.payload)
 }
 
 // recordTurn records a fact of the step's live attempt, and returns its offset.
 func (x *call) recordTurn(s *step, told *wire.TurnFact) offset {
-	f := fact{kind: factTurn, attempt: s.began, payload: mustMarshal(told)}
+	f := fact{kind: factTurn, attempt: s.began, payload: wire.Encode(told)}
 	x.record(&f, s, nil)
 	return f.at
-}
-
-func callsMoved(turn uint64, calls ...*wire.CallProgress) *wire.TurnFact {
-	return &wire.TurnFact{Kind: &wire.TurnFact_Moved{Moved: &wire.CallMoved{Turn: turn, Calls: calls}}}
 }
 
 // wording has a rule word its answer even if nobody waits for it, because what the rule records depends on that.
@@ -126,7 +140,7 @@ func amountInWords(terms *wire.CallTerms) string {
 
 // showTurnFact is nil for a call that has only started or succeeded, which the events of its claim show.
 func (t presenter) showTurnFact(f *fact, e *v1.Event) *v1.Event {
-	at, told := f.at, turnFactOf(f)
+	at, told := f.at, turns.DecodeFact(f.at, f.payload)
 	var happened string
 	var details []string
 	switch kind := told.Kind.(type) {
@@ -169,9 +183,9 @@ func allInWords(calls []*wire.CallTerms) (words []string) {
 func failuresInWords(calls []*wire.CallProgress) (words []string) {
 	for _, c := range calls {
 		switch c.End {
-		case callFailed:
+		case turns.Failed:
 			words = append(words, "call "+c.Id+" failed")
-		case callRejected:
+		case turns.Rejected:
 			words = append(words, "a person rejected call "+c.Id)
 		}
 	}

@@ -41,7 +41,7 @@ func (t rulebook) appendView(text []byte, v view) []byte {
 // A caller who sends several has seen the task as of the oldest, and knows the work of all their attempts.
 // An attempt that runs on an approval has that approval's view, whatever it sends.
 func (t rulebook) viewOf(s *step, text string) view {
-	text = cmp.Or(s.turns.approvedView(), text)
+	text = cmp.Or(s.turns.ApprovedView(), text)
 	if text == "" {
 		return view{position: s.began}
 	}
@@ -260,7 +260,7 @@ func (o *objection) addAdditions(t rulebook, s *step, bases []*claim, need *slot
 	}
 	// A saved view does not say what its attempt was handed, so one of those may be all that the caller knows of.
 	wasMet = wasMet || handed > 0 && handed < len(added)
-	if len(o.claims) == 0 && s.turns.state().GetResumed() != nil {
+	if len(o.claims) == 0 && s.turns.State().GetResumed() != nil {
 		wasMet = true
 	}
 	for i := 0; wasMet && i < len(added) && len(o.claims) < limits.MaxRefusalClaims; i++ {
