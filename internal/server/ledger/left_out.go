@@ -47,9 +47,28 @@ func (x *call) listLeftOut(s *step) {
 	listed := 0
 	for _, e := range s.claims {
 		if e.owed() && listed < listedAtDeath && x.attemptOf(first[e.kind]) != x.attemptOf(last[e.kind]) {
-			c := x.claimAt(e.at)
-			x.listWithCause(c, flagLeftOut, []byte("a retry has left it out, and the step has sent another of its kind"))
+			x.listAsLeftOut(x.claimAt(e.at))
 			listed++
 		}
 	}
+}
+
+// listIfKeptLate is for an effect that an attempt is about to keep. An adapter does that at its end, for all that its model has left out.
+func (x *call) listIfKeptLate(s *step, c *claim) {
+	e := s.entry(c.at)
+	if e == nil || !e.owed() || e.state != committed || !x.mayLeaveOut(s, c) {
+		return
+	}
+	isAlike := func(other stepClaim) bool { return other.state == committed && other.kind == e.kind }
+	last := len(s.claims) - 1
+	for !isAlike(s.claims[last]) {
+		last--
+	}
+	if first := slices.IndexFunc(s.claims, isAlike); x.attemptOf(s.claims[first].at) != x.attemptOf(s.claims[last].at) {
+		x.listAsLeftOut(c)
+	}
+}
+
+func (x *call) listAsLeftOut(c *claim) {
+	x.listWithCause(c, flagLeftOut, []byte("a retry has left it out, and the step has sent another of its kind"))
 }

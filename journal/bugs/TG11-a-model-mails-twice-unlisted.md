@@ -1,0 +1,11 @@
+# TG11: a model that respells a name mails twice, unlisted
+
+Status: fixed.
+
+A model tester found it. With `if_left_out="keep"`, a run mails Ann and dies, and its retry's model mails "Anne". Plain code is listed for that, but the adapters keep what their model was briefed on before they finish. So nothing was left out.
+
+**Fix.** The ledger lists such a mail when it is kept, if the step's mails come from several attempts by then.
+
+**Cost.** A model that rightly goes on with the rest of its list is listed too, since the ledger cannot tell Anne from Bob.
+
+**Test.** The last case of `testdata/scenarios/plain_effects.txt`, in `internal/server/ledger`.
