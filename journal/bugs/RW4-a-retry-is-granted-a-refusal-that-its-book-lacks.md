@@ -25,6 +25,7 @@ Three more signs now count as a gap. In a task from below level 7, a retry price
 In a full book, an effect follows a refusal, or takes the slot of a declined call. A retry with none of these signs is not listed, and nor is any first attempt.
 
 Four calls showed one more family. A full book had a refusal, and lacked the later call that made room for it. Such a book now gives each of its refusals again, except in a stated loop.
+That was at first only so if the step had gone on to make an effect. A fifth of the scope then had 16 wrong runs, whose steps had only cancelled something.
 
 A refusal that may pass left no note at level 6 either. It depends on calls that are under way, so to grant it in a retry is like a provider that relents.
 

@@ -14,6 +14,10 @@ var foundPrograms = map[string][]string{
 		"room book suite 950 replace budget; payment:card charge visa total replace; mail:ann unspecified welcome 0 refuse plain after=room; mail:ann unspecified hello 0 refuse plain",
 		"room book no-suite 900 replace; payment:card charge visa total replace; batch mail:ann unspecified welcome 0 refuse after=room + mail:bob unspecified invitation 0 refuse after=room; mail:bob unspecified hello 0 refuse plain",
 	},
+	"RW4": {
+		"room book savoy 450 swap card budget; room book no-loft 500 replace card budget; car book van 400 refuse card budget; room cancel-named",
+		"car book van 400 refuse card budget; room:bob book lodge 150 replace card budget; car book van 400 refuse card budget; room cancel-named",
+	},
 	"RX3": {
 		"room book no-loft 300 refuse card; room book no-suite 700 refuse card; payment hold hold 500 replace card",
 		"batch room:bob book no-inn 400 refuse card + room book no-loft 300 refuse card; batch room book savoy 450 keep card + room:bob book loft 400 keep card; " +
@@ -26,7 +30,7 @@ var foundPrograms = map[string][]string{
 	},
 }
 
-// Up to two attempts fail, and the providers may then relent.
+// Up to two attempts fail, the providers may then relent, and the book may be full.
 func TestProgramsThatLongSweepsFoundEndAsTheyShould(t *testing.T) {
 	for _, bug := range slices.Sorted(maps.Keys(foundPrograms)) {
 		t.Run(bug, func(t *testing.T) {
@@ -38,6 +42,7 @@ func TestProgramsThatLongSweepsFoundEndAsTheyShould(t *testing.T) {
 				for _, past := range calls.pasts() {
 					s := story{t, calls, past, parseMoves(strings.Split(program, "; ")...)}
 					calm := s.begin().attempt("s", s.program, failure{})
+					s.judgeIncompleteBook(fillBookSoon, found)
 					s.explore(nil, 2, calm, found)
 					s.judgeRelenting(calm, found)
 				}

@@ -312,29 +312,33 @@ func (s story) judgeAfterRollback(w *world, stated, isWhole bool) outcome {
 func TestExhaustiveRetryWithAnIncompleteBookMakesNoOtherCall(t *testing.T) {
 	for name, limit := range map[string]func(*world){
 		"level 6":   func(w *world) { w.env.Level = wire.StatedLevel - 1 },
-		"full book": func(w *world) { w.env.Tuning.BookedCalls = 1 },
+		"full book": fillBookSoon,
 	} {
 		t.Run(name, func(t *testing.T) {
-			eachStory(t, *everyCalls, func(s story, _ *worker, found *tally) {
-				calm := (&worker{world: newWorld(t, s.past, limit)}).run("s", s.program)
-				if !calm.finished() {
-					return
-				}
-				w := newWorld(t, s.past, limit)
-				s.failAt(w, failure{len(s.program), dies})
-				w.env.Level = wire.StatedLevel
-				_, last := s.retry(w)
-				o := judgeTruth(last)
-				if (o.class == right || o.class == safe) && !slices.Equal(w.sortedCalls(), calm.sortedCalls()) {
-					o = w.wrong("the providers get other calls")
-					if o.class == wrongButListed && hidesItsGap(calm) {
-						o = outcome{safe, "no ledger could tell its call from a new one, and it is listed"}
-					}
-				}
-				found.add(o, w)
-			})
+			eachStory(t, *everyCalls, func(s story, _ *worker, found *tally) { s.judgeIncompleteBook(limit, found) })
 		})
 	}
+}
+
+func fillBookSoon(w *world) { w.env.Tuning.BookedCalls = 1 }
+
+func (s story) judgeIncompleteBook(limit func(*world), found *tally) {
+	calm := (&worker{world: newWorld(s.t, s.past, limit)}).run("s", s.program)
+	if !calm.finished() {
+		return
+	}
+	w := newWorld(s.t, s.past, limit)
+	s.failAt(w, failure{len(s.program), dies})
+	w.env.Level = wire.StatedLevel
+	_, last := s.retry(w)
+	o := judgeTruth(last)
+	if (o.class == right || o.class == safe) && !slices.Equal(w.sortedCalls(), calm.sortedCalls()) {
+		o = w.wrong("the providers get other calls")
+		if o.class == wrongButListed && hidesItsGap(calm) {
+			o = outcome{safe, "no ledger could tell its call from a new one, and it is listed"}
+		}
+	}
+	found.add(o, w)
 }
 
 // hidesItsGap reports whether a run has a failed call of which an incomplete book leaves the ledger no sign: a refusal that was
