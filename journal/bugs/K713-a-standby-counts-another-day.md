@@ -11,4 +11,4 @@ A period that began below level 7 is added when a leader next looks it up and co
 
 **Other options.** Storing the zone's rules with the account would need no further writes. But a change of the law would then never reach the account.
 
-**Tests.** `TestACopyWithOtherTimeZoneDataKeepsThePeriodThatHasBegun` and `TestACopyOfAnAccountsSettingsHasTheStartsOfItsPeriods`. `test/finds/clients/standby_counts_another_day.py` runs it on real nodes.
+**Tests.** `TestACopyWithOtherTimeZoneDataKeepsThePeriodThatHasBegun` and `TestACopyOfAnAccountsSettingsHasTheStartsOfItsPeriods`.

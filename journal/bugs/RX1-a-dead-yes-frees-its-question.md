@@ -6,7 +6,8 @@ A payment pauses. Its yes comes, and that run dies before it pays. A fresh run, 
 
 **Cause.** A question stopped holding other runs once any run had come back to it, whatever that run did. And the room of a question passed for a choice in place of that question's payment.
 
-**Fix.** From level 7 on, a call holds them until it is made, rejected or declined, its turn is refused, or the step makes something else in its place. A question's own calls take no other's place.
+**Fix.** From level 7 on, a call holds them until it is made, rejected or declined, its turn is refused, or the step makes something else in its place. A call that was itself asked about takes no other's place.
+At first that held only within one question, and a model tester had an older yes pay Ann in the place of Bob (TG13).
 
 Holding them until the call is made was rejected. After a decline or a refusal the model has told its user, whose next message could then never finish the step.
 

@@ -71,10 +71,20 @@ func (u stepTurns) choseOtherwise(waiting *wire.CallTerms, q *turns.Question) bo
 	intent, followsUp := waiting.Unmade.Intent, requests.IsFollowUp(waiting.Money.GetPurpose())
 	isSlight := intent != nil && intent.Span == nil && waiting.Amount != nil && *waiting.Amount == 0
 	return u.claimedSince(offset(q.At), func(c *claim) bool {
-		if u.env.Level >= wire.StatedLevel && !c.isFor(waiting) && slices.ContainsFunc(q.Calls, c.isFor) {
-			return false // It was to be made as well.
-		}
 		hasWeight := c.amount != 0 || c.spanned || c.purpose() != unstated
-		return c.state != void && (c.heldSlot().kind == intent.GetKind() || !followsUp && (hasWeight || isSlight))
+		couldTakePlace := c.state != void && (c.heldSlot().kind == intent.GetKind() || !followsUp && (hasWeight || isSlight))
+		return couldTakePlace && (u.env.Level < wire.StatedLevel || c.isFor(waiting) || !u.wasAskedAbout(c))
+	})
+}
+
+// questionsSearched bounds what a Finish reads for each of its step's latest claims.
+const questionsSearched = 8
+
+// wasAskedAbout reports whether a claim is for a call of one of the step's latest questions, and so was to be made as well.
+func (u stepTurns) wasAskedAbout(c *claim) bool {
+	paused := u.step.turns.State().GetPaused()
+	return slices.ContainsFunc(paused[max(0, len(paused)-questionsSearched):], func(p *wire.PausedState) bool {
+		q := u.questionAt(offset(p.At))
+		return q != nil && slices.ContainsFunc(q.Calls, c.isFor)
 	})
 }

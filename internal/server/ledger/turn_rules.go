@@ -101,6 +101,9 @@ func (u stepTurns) termsOf(calls []*v1.TurnCall) (all []*wire.CallTerms) {
 			if r.Terms != nil {
 				terms.Money = &v1.Terms{Purpose: r.Terms.Purpose, Currency: r.Terms.Currency, Key: r.Terms.Key, Of: r.Terms.Of}
 			}
+			if r.Terms != nil && r.OutsideSale != nil { // It may have no token yet.
+				terms.Money.Of = fmt.Sprintf("outside %x", paymentHash(r.OutsideSale.Receipt))
+			}
 			if !call.Unpriced {
 				terms.Amount = &r.Amount
 			}

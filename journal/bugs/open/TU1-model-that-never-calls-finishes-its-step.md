@@ -12,5 +12,6 @@ A reviewer (a model) found it in the manual. Without `requires`, a model that sa
 Test: `test_a_run_must_say_what_its_step_is_for` in sdk/python/tests/test_agents.py.
 
 **Why it stays in plain code.** A step that books and forgets to pay sends the same requests as the README's first program, which only books. The first must not finish, and the second must.
+The same holds for a run that skips a call about which a guard has asked (TG12). A guard that gets a no may stop its call without telling the ledger, and that step must finish too.
 
 `test/finds/clients/what_a_caller_leaves_unsaid.py TU1` shows what is left.
