@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"intentledger/internal/rigs/sim"
+	"intentledger/internal/server/memory"
 )
 
 const usage = `simulate runs clusters under faults in virtual time, and checks every promise.
@@ -33,6 +34,7 @@ func main() {
 	trace := flag.Bool("trace", false, "print the faults, requests, replies and commits of one seed")
 	flag.BoolVar(&o.Envelopes, "envelopes", false, "add the traffic between nodes to the trace")
 	most := flag.Int("failures", 1, "stop after this many seeds have failed")
+	lines := flag.Int("lines", 40, "replay the first seed that fails, and print so many lines of its trace; 0 for no replay")
 	flag.Usage = func() {
 		fmt.Fprint(flag.CommandLine.Output(), usage)
 		flag.PrintDefaults()
@@ -44,7 +46,9 @@ func main() {
 	}
 	// A run keeps little alive, so the default would collect hundreds of times a second.
 	debug.SetGCPercent(2000)
-	debug.SetMemoryLimit(2 << 30)
+	const heapBytes = 2 << 30
+	memory.AdviseHugePages(heapBytes)
+	debug.SetMemoryLimit(heapBytes)
 
 	clean := false
 	if *trace {
@@ -53,14 +57,14 @@ func main() {
 		clean = sim.Run(*first, o).Failure == nil
 		out.Flush()
 	} else {
-		clean = sweep(*first, *count, *most, o)
+		clean = sweep(*first, *count, *most, *lines, o)
 	}
 	if !clean {
 		os.Exit(1)
 	}
 }
 
-func sweep(first, count uint64, mostFailures int, o sim.Options) (clean bool) {
+func sweep(first, count uint64, mostFailures, lines int, o sim.Options) (clean bool) {
 	began := time.Now()
 	times, seeds := map[string]int{}, map[string]int{}
 	var ran, failed int
@@ -75,8 +79,8 @@ func sweep(first, count uint64, mostFailures int, o sim.Options) (clean bool) {
 		if r.Failure == nil {
 			continue
 		}
-		if failed++; failed == 1 {
-			fmt.Print(sim.Explain(r.Seed, o, 40))
+		if failed++; failed == 1 && lines > 0 {
+			fmt.Print(sim.Explain(r.Seed, o, lines))
 		}
 		summary, _, _ := strings.Cut(r.Failure.Error(), "\n")
 		if fmt.Printf("seed %d fails %s\n", r.Seed, summary); failed == mostFailures {

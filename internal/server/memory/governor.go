@@ -55,7 +55,7 @@ type Governor struct {
 func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
 	b = b.on(leastOf(memlimit.FromSystem))
 	g := &Governor{budget: b, log: log, trend: trend{survives: 1}}
-	starts := adviseHugePages(min(b.Heap, mostHugeBytes))
+	starts := AdviseHugePages(min(b.Heap, mostHugeBytes))
 	// The runtime does not count what is touched, so near its limit that could take the process past it.
 	starts = starts[:min(len(starts), int(b.LargestHeap/pieceBytes))]
 	g.pacer = pacer{roomyHeap: b.RoomyHeap, largestHeap: b.LargestHeap, runway: runway{starts: starts, touch: touchPiece}, measured: readHeap()}

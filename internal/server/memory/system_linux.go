@@ -15,13 +15,13 @@ func fromAddressSpace() (uint64, error) {
 	return limit.Cur / 4, err
 }
 
-// adviseHugePages asks for huge pages for the addresses that the heap will grow into. A node's reads
+// AdviseHugePages asks for huge pages for the addresses that the heap will grow into. A node's reads
 // are scattered, and in a virtual machine each miss of the TLB is dear. The runtime leaves huge
 // pages to the system, where many distributions give them only on request.
 //
 // Advice sticks only to addresses that are mapped, so it allocates them once, and touches none. It returns
 // where each piece of pieceBytes begins, lowest first.
-func adviseHugePages(heapBytes int64) (starts []uintptr) {
+func AdviseHugePages(heapBytes int64) (starts []uintptr) {
 	// The runtime clears the whole of an object that overlaps memory it has used before, which
 	// would make all of one large object resident.
 	const blockBytes = 8 * pieceBytes

@@ -6,6 +6,7 @@ import "errors"
 
 func fromAddressSpace() (uint64, error) { return 0, errors.ErrUnsupported }
 
-func adviseHugePages(int64) []uintptr { return nil }
+// AdviseHugePages does nothing on this system.
+func AdviseHugePages(int64) []uintptr { return nil }
 
 func touchPiece(uintptr) {}

@@ -116,7 +116,7 @@ func (s *Shard) forget(r *replica.Replica) {
 	g := &s.groups[r.Group()]
 	g.replica, g.retired = nil, false
 	s.disk.SetDispensable(g.id, 0)
-	s.replicas = slices.DeleteFunc(s.Replicas(), func(other *replica.Replica) bool { return other == r })
+	s.replicas = slices.DeleteFunc(slices.Clone(s.replicas), func(other *replica.Replica) bool { return other == r })
 }
 
 // reopen replaces a closed replica, as a restart of the process would.

@@ -160,8 +160,8 @@ func (s *Shard) Close() {
 	}
 }
 
-// Replicas lists the shard's replicas.
-func (s *Shard) Replicas() []*replica.Replica { return slices.Clone(s.replicas) }
+// Replicas lists the shard's replicas. The list never changes, and the caller must not change it.
+func (s *Shard) Replicas() []*replica.Replica { return slices.Clip(s.replicas) }
 
 // Post has the shard's loop call f. Any goroutine may call it.
 func (s *Shard) Post(f func()) { s.env.Post(f) }

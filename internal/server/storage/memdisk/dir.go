@@ -79,13 +79,16 @@ func (f *file) crash(rng *rand.Rand) {
 
 // move gives a file its first or a new name atomically. With no name it is a removal.
 type move struct {
-	to   string
-	file *file
+	from, to string // from is empty for a new file.
+	file     *file
 }
 
 func (m move) apply(names map[string]*file) {
-	// A file has one name, even if a crash lost an earlier move.
-	maps.DeleteFunc(names, func(_ string, f *file) bool { return f == m.file })
+	if names[m.from] == m.file {
+		delete(names, m.from)
+	} else if m.from != "" { // A file has one name, even if a crash lost an earlier move.
+		maps.DeleteFunc(names, func(_ string, f *file) bool { return f == m.file })
+	}
 	if m.to != "" {
 		names[m.to] = m.file
 	}
@@ -106,18 +109,18 @@ func (d *dir) move(m move) {
 	d.unsynced = append(d.unsynced, m)
 }
 
-// settle makes the unsynced moves that keep chooses durable, and takes back the others.
-func (d *dir) settle(keep func() bool) {
+func (d *dir) sync() {
 	for _, m := range d.unsynced {
-		if keep() {
-			m.apply(d.durable)
-		}
+		m.apply(d.durable)
 	}
-	d.names, d.unsynced = maps.Clone(d.durable), nil
+	d.unsynced = nil
 }
 
+// crash makes some of the unsynced moves durable, and takes back the others.
 func (d *dir) crash(rng *rand.Rand) {
-	d.settle(func() bool { return rng.IntN(2) == 0 })
+	d.unsynced = slices.DeleteFunc(d.unsynced, func(move) bool { return rng.IntN(2) != 0 })
+	d.sync()
+	d.names = maps.Clone(d.durable)
 	for _, name := range d.list() {
 		d.names[name].crash(rng)
 	}
@@ -143,7 +146,7 @@ func (d *dir) corrupt(rng *rand.Rand) {
 	used := len(bytes.TrimRight(f.data, "\x00"))
 	switch kind := rng.IntN(8); {
 	case kind == 0 || used == 0:
-		d.move(move{file: f})
+		d.move(move{from: name, file: f})
 	case kind == 1:
 		f.data = f.data[:rng.IntN(used)]
 	case kind == 2:
@@ -196,13 +199,13 @@ func (o openDir) Rename(from, to string) error {
 	if d.names[from] == nil {
 		return &fs.PathError{Op: "rename", Path: from, Err: fs.ErrNotExist}
 	}
-	return o.do(func() { d.move(move{to, d.names[from]}) })
+	return o.do(func() { d.move(move{from, to, d.names[from]}) })
 }
 
 func (o openDir) Remove(name string) error { return o.Rename(name, "") }
 
 func (o openDir) Sync() error {
-	return o.do(func() { o.disk.dir.settle(func() bool { return true }) })
+	return o.do(o.disk.dir.sync)
 }
 
 // openFile is a storage.File.
