@@ -10,21 +10,36 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// Most bugs fail one of the first seeds, and a hunt ends all the seeds that it has begun. So it takes every core only after those.
-const coresPerHunt, firstSeeds = 4, 200
+// Most bugs fail one of the first seeds, and a hunt ends all the seeds that it has begun. So it has one core for those, and then all.
+const firstSeeds = 100
+
+// cores has a place for each hunt of one core.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// allCores is held by a hunt that takes them all. Each of those needs gigabytes.
+var allCores sync.Mutex
 
 var failedSeed = regexp.MustCompile(`(?m)^seed (\d+) fails ([^:]+):`)
 
 // A field is a folder with programs in which all the bugs are planted.
-type field struct{ dir, overlay string }
+type field struct {
+	dir, overlay string
+	building     *sync.Mutex
+}
 
-// build runs a go command that writes one program, and returns the program's path.
+// build runs a go command that writes one program, unless that is there, and returns the program's path.
 func (f field) build(pkg string, command ...string) (string, error) {
+	f.building.Lock()
+	defer f.building.Unlock()
 	program := filepath.Join(f.dir, filepath.Base(pkg))
+	if _, err := os.Stat(program); err == nil {
+		return program, nil
+	}
 	command = append(command, "-buildvcs=false", "-overlay", f.overlay, "-o", program, "intentledger/"+pkg)
 	if out, err := exec.Command("go", command...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", pkg, err, out)
@@ -42,15 +57,14 @@ func (b bug) wake(cores int, program string, args ...string) ([]byte, error) {
 // seeds are the simulator's, from a first one on.
 type seeds struct{ first, most uint64 }
 
-// catch demands that some seed fails with each bug, and that none up to the last of those fails without one.
+// catch demands that for each bug some seed fails with it, and passes without it.
 func (s seeds) catch(f field, chosen []bug) error {
 	simulator, err := f.build("cmd/simulate", "build")
 	if err != nil {
 		return err
 	}
 	caughtAt := make([]uint64, len(chosen))
-	var hunts errgroup.Group
-	hunts.SetLimit(max(runtime.GOMAXPROCS(0)/coresPerHunt, 1))
+	var hunts, controls errgroup.Group
 	for i, b := range chosen {
 		hunts.Go(func() (err error) {
 			caughtAt[i], err = s.report(simulator, b)
@@ -60,23 +74,28 @@ func (s seeds) catch(f field, chosen []bug) error {
 	if err := hunts.Wait(); err != nil {
 		return err
 	}
-	last := slices.Max(caughtAt)
-	seed, check, err := seeds{s.first, last - s.first + 1}.hunt(simulator, bug{}, runtime.GOMAXPROCS(0))
-	if err != nil {
+	slices.Sort(caughtAt)
+	for _, seed := range slices.Compact(caughtAt) {
+		controls.Go(func() error {
+			_, check, err := seeds{seed, 1}.hunt(simulator, bug{})
+			if check != "" {
+				return fmt.Errorf("seed %d fails with no bug too, on %s", seed, check)
+			}
+			return err
+		})
+	}
+	if err := controls.Wait(); err != nil {
 		return err
 	}
-	if check != "" {
-		return fmt.Errorf("seed %d fails with no bug too, on %s", seed, check)
-	}
-	fmt.Printf("All %d bugs were caught, and seeds %d to %d pass without them.\n", len(chosen), s.first, last)
+	fmt.Printf("All %d bugs were caught from seed %d on, and the seeds that caught them pass without them.\n", len(chosen), s.first)
 	return nil
 }
 
 // report prints what becomes of a bug, and returns the seed that catches it.
 func (s seeds) report(simulator string, b bug) (uint64, error) {
-	seed, check, err := seeds{s.first, min(s.most, firstSeeds)}.hunt(simulator, b, coresPerHunt)
+	seed, check, err := seeds{s.first, min(s.most, firstSeeds)}.hunt(simulator, b)
 	if err == nil && check == "" && s.most > firstSeeds {
-		seed, check, err = seeds{s.first + firstSeeds, s.most - firstSeeds}.hunt(simulator, b, runtime.GOMAXPROCS(0))
+		seed, check, err = seeds{s.first + firstSeeds, s.most - firstSeeds}.hunt(simulator, b)
 	}
 	switch {
 	case err != nil:
@@ -91,8 +110,17 @@ func (s seeds) report(simulator string, b bug) (uint64, error) {
 }
 
 // hunt returns the first seed that fails and the check that it breaks, or no check if none does.
-func (s seeds) hunt(simulator string, b bug, cores int) (seed uint64, check string, err error) {
-	out, err := b.wake(cores, simulator, "-seed", fmt.Sprint(s.first), "-seeds", fmt.Sprint(s.most))
+func (s seeds) hunt(simulator string, b bug) (seed uint64, check string, err error) {
+	threads := 1
+	if s.most <= firstSeeds {
+		cores <- struct{}{}
+		defer func() { <-cores }()
+	} else {
+		allCores.Lock()
+		defer allCores.Unlock()
+		threads = cap(cores)
+	}
+	out, err := b.wake(threads, simulator, "-lines", "0", "-seed", fmt.Sprint(s.first), "-seeds", fmt.Sprint(s.most))
 	if err == nil {
 		return 0, "", nil
 	}

@@ -1,6 +1,6 @@
 // Command planted shows that the simulator catches bugs. It builds the simulator with all of bugs.go
 // laid over the shipping code, wakes one bug at a time, and demands that some seed fails. With no bug
-// awake, every seed up to the last that was needed must pass. The bugs of law.go must each fail
+// awake, that seed must pass. The bugs of law.go must each fail
 // test/model. Run it from within the module:
 //
 //	go run ./test/planted [-seeds N] [part of a name]
@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"intentledger/test/overlay"
 )
@@ -67,7 +68,7 @@ func run(mostSeeds uint64, filter string) error {
 	if err != nil {
 		return err
 	}
-	var f field
+	f := field{building: new(sync.Mutex)}
 	if f.dir, err = os.MkdirTemp("", "planted"); err != nil {
 		return err
 	}
@@ -75,12 +76,16 @@ func run(mostSeeds uint64, filter string) error {
 	if f.overlay, err = overlay.Save(f.dir, files); err != nil {
 		return err
 	}
-	for _, t := range trials(mostSeeds) {
+	all := trials(mostSeeds)
+	failures := make([]error, len(all))
+	var running sync.WaitGroup
+	for i, t := range all {
 		if chosen := named(t.bugs, filter); len(chosen) > 0 {
-			err = errors.Join(err, t.catch(f, chosen))
+			running.Go(func() { failures[i] = t.catch(f, chosen) })
 		}
 	}
-	return err
+	running.Wait()
+	return errors.Join(failures...)
 }
 
 func named(all []bug, part string) []bug {

@@ -20,6 +20,12 @@ var (
 	stoppedByLevel = regexp.MustCompile(`too old for its cluster: .* level \d+.* start a newer release`)
 )
 
+// CI runs this first, so that the compiler does not run beside clusters.
+func TestTheNextReleaseBuilds(t *testing.T) {
+	_, err := overlay.Build("intentledger", t.TempDir(), nextRelease)
+	must(t, err)
+}
+
 func TestTheNextReleaseRollsThroughALoadedCluster(t *testing.T) {
 	old := build{clustertest.Binary(t, "intentledger"), release.Version(), release.Level}
 	path, err := overlay.Build("intentledger", t.TempDir(), nextRelease)

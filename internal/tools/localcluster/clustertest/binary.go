@@ -43,9 +43,9 @@ func Build(name string) (string, error) {
 
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	dir := filepath.Join(root, "bin", "test")
-	if race {
-		dir += "-race"
+	dir, profile := filepath.Join(root, "bin", "test"), "-pgo=auto"
+	if race { // With a profile, every library would be compiled a third time.
+		dir, profile = dir+"-race", "-pgo=off"
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
@@ -60,7 +60,7 @@ func Build(name string) (string, error) {
 		return "", err
 	}
 	path := filepath.Join(dir, name)
-	cmd := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", race), "-o", path, "./cmd/"+name)
+	cmd := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", race), profile, "-o", path, "./cmd/"+name)
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, out)
