@@ -82,6 +82,11 @@ An earlier pair, with the first relay on much busier hosts, had carried about 19
 Each is one run, and those p99s mostly say which hosts were starved just then. On these hosts the direct fleet was within twice the floor too. The first relay, on busier ones, had 1.4, 1.4 and 1.8 times the floor's p99.
 In the five calm minutes 12 of the 120 partitions changed their leader, so **the goal of 2% is missed**. It had been 33. Each of the five verdicts of sickness fell on a machine that had just lost 1.5 to 1.9 of its three cores.
 
+## The question for the last fifth
+
+Which packets does a node of the 30 send that one of a 3 does not, and do fewer of them close the gap? On one machine, three nodes at 9,000 effects a second sent 1.04 messages of answers for each one of requests from 2 relays, and 1.12 with 20.
+So answers already leave together there. But a packet on loopback costs little, and the relays' gaps were a quarter of those at the limit. We use the same 30 machines of three cores and 20 of eight, count each kind of packet, and try each change alone.
+
 ## The overload that no node sees
 
 The first relay (74ac9f5b) ran each operation on a goroutine. On 300 nodes it carried 182,000 effects a second, where direct workers had reached 108,000. But the nodes were half idle and shed nothing: the workers' machines were full.
