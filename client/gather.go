@@ -1,8 +1,6 @@
 package client
 
 import (
-	"cmp"
-	"os"
 	"sync/atomic"
 	"time"
 )
@@ -12,12 +10,10 @@ import (
 // when they are what makes it slow. An operation on a quiet stream leaves at once. See journal/relay.md.
 const (
 	gapsPerCommit = 2
+	longestGap    = 30 * time.Millisecond
 	// Each Commit moves the estimate by this fraction of the difference.
 	commitsInEstimate = 8
 )
-
-var trialGap, _ = time.ParseDuration(os.Getenv("LONGEST_GAP"))
-var longestGap = cmp.Or(trialGap, 30*time.Millisecond)
 
 // gatherer is nil for a stream that sends at once.
 type gatherer struct {

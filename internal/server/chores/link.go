@@ -2,7 +2,6 @@ package chores
 
 import (
 	"container/list"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -172,17 +171,6 @@ func (l *link) due(now time.Duration) bool {
 	return chores > 0 || l.calls.worthReporting(now)
 }
 
-var fewReports = os.Getenv("FEW_REPORTS") != ""
-
-// choresDue counts those that are offered, or wait to be.
-func (l *link) choresDue() int {
-	n := l.offered.Len() + l.amended.Len()
-	for i := range l.ready {
-		n += l.ready[i].Len()
-	}
-	return n
-}
-
 // planReport keeps to a beat, so that the reports of a node's partitions share one packet and one answer.
 func (l *link) planReport(now time.Duration) { l.reportAt = now.Truncate(l.interval) + l.interval }
 
@@ -284,7 +272,7 @@ func (t *Tracker) Answered(now time.Duration, sent *wire.Command, ack *wire.Anno
 		}
 	}
 	l.failures, l.calls.horizon, l.interval = 0, millis(ack.HorizonMs), millis(ack.IntervalMs)
-	if (l.duties == 0 || fewReports && l.choresDue() == 0) && l.interval >= calmInterval {
+	if l.duties == 0 && l.interval >= calmInterval {
 		l.interval = max(l.interval, time.Duration(len(t.links))*reportGap)
 	}
 	l.planReport(now)
