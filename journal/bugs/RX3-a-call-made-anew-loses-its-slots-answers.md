@@ -10,6 +10,7 @@ The book then forgets the rest of that slot, and the call's entry moves to the e
 | Is declined two rooms, and then holds money on their card | Was OVER_BUDGET for the second room |
 | Is declined a hold, meets a room that it later replaces, and makes another failed call in the hold's slot | Was STALE there, and the next one booked and cancelled a room |
 | Is declined a replacement, is OVER_BUDGET for a van, and gives the replacement up | Got the van, if it was the second retry |
+| Is refused any call, is declined a replacement, and gives that up | Had the first call judged anew, if it was the second retry |
 | Is declined a batch, and later refused one that has the same item | Was told that refusal for the first batch |
 
 **Fix.** Each of those counts as overtaking the declined call, which then gets its first answer.

@@ -25,6 +25,7 @@ var foundPrograms = map[string][]string{
 		"payment hold no-hold 100 refuse; room book savoy 450 refuse budget; payment hold no-hold 100 refuse; room book no-loft 500 replace card budget",
 		"room book no-loft 500 replace card budget; car book van 400 refuse card budget; room cancel-named",
 		"room book savoy 450 swap card budget; room book no-loft 500 replace card budget; room cancel-named",
+		"payment capture capture total refuse as-its-sale; room book no-loft 500 replace card budget; room cancel-named",
 		"batch room:bob book no-inn 400 refuse card + room book no-loft 300 refuse card; room book savoy 450 swap card budget; " +
 			"batch room:bob book no-inn 400 refuse budget + room book savoy 450 refuse budget",
 	},
