@@ -46,6 +46,20 @@ func TestANewWorkerOfACrowdedClusterPutsOffItsDialsAndPolls(t *testing.T) {
 	}
 }
 
+func TestABusyWorkerInACrowdDialsItsLeadersBeforeAMinutesRequestsAreMade(t *testing.T) {
+	t.Parallel()
+	var nodes []*fakeNode
+	nodes = fakeCluster(t, forwarding(&nodes), "r0", "r1", "r2")
+	routes := proto.CloneOf(nodes[0].routes.Load())
+	routes.Crowded = true
+	nodes[0].routes.Store(routes)
+	c := connectTo(t, client.Options{Addrs: addrsOf(nodes[:1]), Silence: time.Minute})
+	for i := range 13 * len(nodes) {
+		servedAt(t, c, taskIn(nodes, i%len(nodes)))
+	}
+	eventually(t, "all leaders are connected", func() bool { return len(connected(nodes)) == len(nodes) })
+}
+
 func TestTheFirstNodeToAnswerEndsTheOtherDials(t *testing.T) {
 	t.Parallel()
 	nodes := thirty(t)

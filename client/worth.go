@@ -1,6 +1,9 @@
 package client
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // This file says which connections pay for themselves. One costs a node a handshake, which is as much work as
 // forwarding a dozen requests, and then about 50 KiB. That is little until the node has thousands. All counts are
@@ -64,10 +67,26 @@ func (l *link) count() {
 		c.busy.Store(true)
 		nudge(c.replan)
 	}
-	if pay := c.allPay(); c.requests.Load() < pay && c.requests.Add(1) >= pay {
-		c.usesAll.Store(true)
+	pay := c.allPay()
+	if c.requests.Load() >= pay {
+		return
+	}
+	requests := c.requests.Add(1)
+	if requests == 1 {
+		c.countedFrom.Store(uptime())
+	}
+	if (requests >= pay || c.foretells(requests, pay)) && !c.usesAll.Swap(true) {
 		nudge(c.replan)
 	}
+}
+
+// foretells reports that the requests so far are worth all the handshakes, and that a whole period at their
+// rate would bring pay of them. Waiting for those would have a busy worker forward for half a minute.
+func (c *cluster) foretells(requests, pay int32) bool {
+	if int(requests) < dialPays*len(c.table.Load().members) {
+		return false
+	}
+	return time.Duration(uptime()-c.countedFrom.Load())*time.Duration(pay) <= sweepPeriod*time.Duration(requests)
 }
 
 // wantsStandby reports whether the links are too few. In a crowd, a client that asks little dials
