@@ -32,3 +32,5 @@ const Grace = grace
 func Sweep(c *Client)        { c.cluster.sweep() }
 func Links(c *Client) int    { return len(c.cluster.links()) }
 func Crowded(c *Client) bool { return c.cluster.crowded.Load() }
+
+func LeaseAge(a *Attempt) time.Duration { return a.lease.since(a.client.leases.now()) }

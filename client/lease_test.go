@@ -224,6 +224,27 @@ func TestAnAttemptThatCannotReportGivesUpItsLease(t *testing.T) {
 	wantErr(t, context.Cause(a.Context()), client.ErrUnavailable)
 }
 
+func TestTheTimeThatABeginWasQueuedDoesNotAgeItsLease(t *testing.T) {
+	const answerTakes = 20 * time.Minute
+	for queued, age := range map[time.Duration]time.Duration{0: answerTakes, 15 * time.Minute: 5 * time.Minute, time.Hour: 0} {
+		var offset atomic.Int64
+		nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
+			if op.GetBegin() == nil {
+				return renewed(&v1.RenewResponse{Unreached: op.GetRenew().GetAttempts()})
+			}
+			offset.Add(int64(answerTakes))
+			result := granting(op)
+			result.GetBegin().QueuedMs = uint32(queued.Milliseconds())
+			return result
+		}, "r0")
+		wall := func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+		c := connectTo(t, client.Options{Addrs: addrsOf(nodes), WallClock: wall, Silence: time.Minute})
+		a, err := c.Begin(t.Context(), client.Step{Task: "trip", Name: "hotel", Lease: time.Hour})
+		must(t, err)
+		equal(t, "the lease's age after a queue of "+queued.String(), client.LeaseAge(a).Round(time.Minute), age)
+	}
+}
+
 // While a machine is suspended its monotonic clock stands still, and its wall clock jumps on waking.
 func TestAWorkerThatWasSuspendedDoesNotBelieveItsLease(t *testing.T) {
 	for name, setBack := range map[string]time.Duration{"with a steady clock": 0, "after its clock was set back": 24 * time.Hour} {

@@ -2009,8 +2009,10 @@ type BeginResponse struct {
 	Briefed  []string      `protobuf:"bytes,9,rep,name=briefed,proto3" json:"briefed,omitempty"` // The tokens that the briefing shows as standing.
 	Paused   []*PausedTurn `protobuf:"bytes,70,rep,name=paused,proto3" json:"paused,omitempty"`  // The step's paused turns, oldest first.
 	// The grant of the request's claim. If it is absent, send that claim by itself.
-	Claim         *ClaimResponse `protobuf:"bytes,100,opt,name=claim,proto3" json:"claim,omitempty"`
-	Level         uint32         `protobuf:"varint,101,opt,name=level,proto3" json:"level,omitempty"` // The cluster's.
+	Claim *ClaimResponse `protobuf:"bytes,100,opt,name=claim,proto3" json:"claim,omitempty"`
+	Level uint32         `protobuf:"varint,101,opt,name=level,proto3" json:"level,omitempty"` // The cluster's.
+	// The lease began at least this long after the request had arrived. Short waits are left out.
+	QueuedMs      uint32 `protobuf:"varint,102,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2125,6 +2127,13 @@ func (x *BeginResponse) GetClaim() *ClaimResponse {
 func (x *BeginResponse) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *BeginResponse) GetQueuedMs() uint32 {
+	if x != nil {
+		return x.QueuedMs
 	}
 	return 0
 }
@@ -7071,7 +7080,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x05claim\x18d \x01(\v2\x1d.intentledger.v1.ClaimRequestR\x05claim\x127\n" +
 	"\acompare\x18f \x01(\v2\x1d.intentledger.v1.ClaimRequestR\acompare\x127\n" +
 	"\tdecisions\x18e \x03(\v2\x19.intentledger.v1.DecisionR\tdecisions\x12\x18\n" +
-	"\abacklog\x18x \x01(\bR\abacklog\"\xdf\x03\n" +
+	"\abacklog\x18x \x01(\bR\abacklog\"\xfc\x03\n" +
 	"\rBeginResponse\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x16\n" +
@@ -7084,7 +7093,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\abriefed\x18\t \x03(\tR\abriefed\x123\n" +
 	"\x06paused\x18F \x03(\v2\x1b.intentledger.v1.PausedTurnR\x06paused\x124\n" +
 	"\x05claim\x18d \x01(\v2\x1e.intentledger.v1.ClaimResponseR\x05claim\x12\x14\n" +
-	"\x05level\x18e \x01(\rR\x05level\"D\n" +
+	"\x05level\x18e \x01(\rR\x05level\x12\x1b\n" +
+	"\tqueued_ms\x18f \x01(\rR\bqueuedMs\"D\n" +
 	"\fRenewRequest\x124\n" +
 	"\battempts\x18\x01 \x03(\v2\x18.intentledger.v1.AttemptR\battempts\"y\n" +
 	"\rRenewResponse\x120\n" +

@@ -291,6 +291,7 @@ func (m *BeginResponse) CloneVT() *BeginResponse {
 	r.Briefing = m.Briefing
 	r.Claim = m.Claim.CloneVT()
 	r.Level = m.Level
+	r.QueuedMs = m.QueuedMs
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2531,6 +2532,9 @@ func (this *BeginResponse) EqualVT(that *BeginResponse) bool {
 		return false
 	}
 	if this.Level != that.Level {
+		return false
+	}
+	if this.QueuedMs != that.QueuedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6062,6 +6066,13 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueuedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Level != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
@@ -11377,6 +11388,9 @@ func (m *BeginResponse) SizeVT() (n int) {
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
+	if m.QueuedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16240,6 +16254,25 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
+			}
+			m.QueuedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -31294,6 +31327,25 @@ func (m *BeginResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMs", wireType)
+			}
+			m.QueuedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

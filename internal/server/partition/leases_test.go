@@ -47,6 +47,26 @@ func TestRepeatedPausesEndADeadLeaseAndNoLiveOne(t *testing.T) {
 	}
 }
 
+func TestOnlyANewGrantSaysHowLongItWasQueued(t *testing.T) {
+	g := newGroup(t)
+	begin := g.beginning("trip", "s", testLease)
+	shownAfter := func(queued time.Duration, r *v1.BeginRequest) time.Duration {
+		c := g.send(r.CloneVT())
+		g.now += queued
+		g.await(c)
+		return time.Duration(c.result.GetBegin().QueuedMs) * time.Millisecond
+	}
+	if shown := shownAfter(time.Second, begin); shown < time.Second || shown > time.Second+passTime {
+		t.Errorf("a wait of a second is shown as %v", shown)
+	}
+	if shown := shownAfter(time.Second, begin); shown != 0 {
+		t.Errorf("a repeat shows %v, which its lease has not gained", shown)
+	}
+	if shown := shownAfter(0, g.beginning("other", "s", testLease)); shown != 0 {
+		t.Errorf("a prompt grant shows %v", shown)
+	}
+}
+
 func TestALongPauseGivesALeaseAFullTerm(t *testing.T) {
 	g := newGroup(t)
 	g.begin("trip", "s", testLease)
