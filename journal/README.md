@@ -7,7 +7,7 @@ A file is as of its writing, so where two disagree, go by the one under "Start w
 
 | Subject | The decision that holds | Start with | More |
 | --- | --- | --- | --- |
-| The rules | Every rule lives in the server. A retry is answered from its step's call book, and what the ledger cannot know is stated by the caller or refused. | [core](core.md), [call-book](call-book.md), [exhaustive-check](exhaustive-check.md), [seven-rules](seven-rules.md) | [stated-requests](stated-requests.md), [sameness](sameness.md), [loops](loops.md), [rollback](rollback.md), [dropped-requests](dropped-requests.md), [half-done-changes](half-done-changes.md), [wrong-effects](wrong-effects.md), [trips](trips.md), [names](names.md), [late-begin](late-begin.md), [one-call-steps](one-call-steps.md), [lineages](lineages.md), [loose-ends](loose-ends.md), [closing-tasks](closing-tasks.md), [owed-bookings](owed-bookings.md), [unsent-calls](unsent-calls.md), [plain-effects](plain-effects.md), [model](model.md) |
+| The rules | Every rule lives in the server. A retry is answered from its step's call book, and what the ledger cannot know is stated by the caller or refused. | [core](core.md), [call-book](call-book.md), [exhaustive-check](exhaustive-check.md), [seven-rules](seven-rules.md) | [wrong-answers-of-0.8](wrong-answers-of-0.8.md), [stated-requests](stated-requests.md), [sameness](sameness.md), [loops](loops.md), [rollback](rollback.md), [dropped-requests](dropped-requests.md), [half-done-changes](half-done-changes.md), [wrong-effects](wrong-effects.md), [trips](trips.md), [names](names.md), [late-begin](late-begin.md), [one-call-steps](one-call-steps.md), [lineages](lineages.md), [loose-ends](loose-ends.md), [closing-tasks](closing-tasks.md), [owed-bookings](owed-bookings.md), [unsent-calls](unsent-calls.md), [plain-effects](plain-effects.md), [model](model.md) |
 | Money | A sale is the sum of its parts, and each call states its purpose and currency. | [money-as-parts](money-as-parts.md), [stated-money](stated-money.md) | [sales-as-sums-of-parts](sales-as-sums-of-parts.md), [kept-share](kept-share.md), [wrong-money](wrong-money.md), [accounts](accounts.md) |
 | Turns and approvals | The ledger stores them, and a yes holds only for the calls and the view that were shown. | [stored-turns](stored-turns.md), [named-answers](named-answers.md) | [approved-terms](approved-terms.md), [answers-have-one-owner](answers-have-one-owner.md), [whole-turns](whole-turns.md) |
 | Providers and chores | Workers ask the provider. Their chores take only spare capacity, and an outage holds up only its own provider. | [storm-control](storm-control.md), [provider-outage](provider-outage.md) | [provider-settings](provider-settings.md), [chores-and-absent-workers](chores-and-absent-workers.md), [unwanted-chores](unwanted-chores.md), [early-checks](early-checks.md), [large-settles](large-settles.md), [stripe-provider](stripe-provider.md) |
