@@ -6,6 +6,8 @@ A model tester found it. With `if_left_out="keep"`, a run mails Ann and dies, an
 
 **Fix.** The ledger lists such a mail when it is kept, if the step's mails come from several attempts by then.
 
+The first fix also listed a step that had only paused for a yes between two mails (TG16), as the tester showed. Such a mail is now spared, unless a fresh run has come since.
+
 **Cost.** A model that rightly goes on with the rest of its list is listed too, since the ledger cannot tell Anne from Bob.
 
-**Test.** The last case of `testdata/scenarios/plain_effects.txt`, in `internal/server/ledger`.
+**Test.** The last two cases of `testdata/scenarios/plain_effects.txt`, in `internal/server/ledger`.

@@ -64,9 +64,33 @@ func (x *call) listIfKeptLate(s *step, c *claim) {
 	for !isAlike(s.claims[last]) {
 		last--
 	}
-	if first := slices.IndexFunc(s.claims, isAlike); x.attemptOf(s.claims[first].at) != x.attemptOf(s.claims[last].at) {
+	first := slices.IndexFunc(s.claims, isAlike)
+	if x.attemptOf(s.claims[first].at) != x.attemptOf(s.claims[last].at) && !x.onlyPausedSince(c, s) {
 		x.listAsLeftOut(c)
 	}
+}
+
+// onlyPausedSince reports whether a claim's attempt asked a question, and each later one has carried a question on. Their model remembers the call.
+func (t rulebook) onlyPausedSince(c *claim, s *step) bool {
+	if s.turns == nil {
+		return false
+	}
+	own, asked, fresh := t.attemptOf(c.at), false, map[offset]bool{}
+	for at := range t.factsBeyond(c.at, false) {
+		if at > c.at+attemptSearchBytes {
+			break
+		}
+		var f fact
+		if t.read(at, &f); f.kind == factBegan && f.name == s.name {
+			fresh[at] = true
+		} else if f.kind == factTurn {
+			told := t.turnsOf(s).TurnFact(uint64(at))
+			if asked = asked || f.attempt == own && told.GetPaused() != nil; told.GetResumed() != nil || told.GetOpened().GetQuestion() != 0 {
+				delete(fresh, f.attempt)
+			}
+		}
+	}
+	return asked && len(fresh) == 0
 }
 
 func (x *call) listAsLeftOut(c *claim) {
