@@ -59,7 +59,7 @@ func underUlimit(ctx context.Context, r *rig, n int) (work, error) {
 
 // fillMemory ends when every claim has been taken, or when none has been for a while.
 func fillMemory(_ context.Context, r *rig, n int) (work, error) {
-	const shedFor = 5 * time.Second
+	const shedFor = 20 * time.Second
 	errShed := errors.New("new work is shed")
 	return func(ctx context.Context) (string, error) {
 		filling, stop := context.WithCancelCause(ctx)
@@ -68,7 +68,7 @@ func fillMemory(_ context.Context, r *rig, n int) (work, error) {
 		defer idle.Stop()
 		var taken atomic.Int64
 		err := each(filling, n, paced, func(ctx context.Context, i int) error {
-			if err := doubt(ctx, r.client(i), name("task", i)); err != nil {
+			if err := doubt(ctx, r.client(i), name("task", i)); err != nil && !errors.Is(err, client.ErrFenced) { // That is the answer to a second copy.
 				return err
 			}
 			taken.Add(1)

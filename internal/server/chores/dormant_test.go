@@ -10,9 +10,9 @@ import (
 	"intentledger/internal/server/ledger"
 )
 
-// It weighs the whole heap, so it is not parallel.
-func TestWatchedClaimsTakeLittleMemory(t *testing.T) {
-	const watched, mostMiB = 500_000, 64
+// weighClaims weighs the whole heap, so its callers are not parallel.
+func weighClaims(t *testing.T, view ledger.ClaimView) {
+	const claims, mostMiB = 500_000, 64
 	liveMiB := func() int {
 		var m runtime.MemStats
 		runtime.GC()
@@ -21,16 +21,19 @@ func TestWatchedClaimsTakeLittleMemory(t *testing.T) {
 	}
 	c := newCallers()
 	before := liveMiB()
-	for i := range watched {
-		c.tracker.Moved(0, 0, ledger.Key{Name: fmt.Sprint("trip-", i)}, ledger.ClaimView{
-			Token: fmt.Sprintf("%032x", i), Provider: airline.Name, State: void, Watched: true,
-		})
+	for i := range claims {
+		view.Token, view.Provider = fmt.Sprintf("%032x", i), airline.Name
+		c.tracker.Moved(0, 0, ledger.Key{Name: fmt.Sprint("trip-", i)}, view)
 	}
 	c.run(10*time.Second, func() {}) // They all fall due, and no worker takes them.
 	if took := liveMiB() - before; took > mostMiB {
-		t.Errorf("%d watched claims take %d MiB at their leader", watched, took)
+		t.Errorf("%d claims take %d MiB at their leader", claims, took)
 	}
 	runtime.KeepAlive(c)
+}
+
+func TestWatchedClaimsTakeLittleMemory(t *testing.T) {
+	weighClaims(t, ledger.ClaimView{State: void, Watched: true})
 }
 
 func TestAWatchWhoseClaimMovesWhileItSleepsIsNotRechecked(t *testing.T) {

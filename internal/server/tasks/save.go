@@ -65,7 +65,7 @@ func (c *Cache) BeginSave(w ledger.Writer, n int) (left int) {
 	for i, task := range c.dirty {
 		prefetch.Value(c.slot(c.dirty[min(i+WarmAtOnce, len(c.dirty)-1)].id))
 		s := c.slot(task.id)
-		age, atWork := int(c.begun-s.dirtyAfter), s.live || now-s.usedAt < idleAfter && !short
+		age, atWork := int(c.begun-s.dirtyAfter), s.live && !s.stillWaits() || now-s.usedAt < idleAfter && !short
 		if age <= n && atWork && s.small && !s.relist {
 			stillDirty, left = append(stillDirty, task), max(left, age)
 			continue

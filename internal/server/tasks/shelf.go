@@ -27,6 +27,10 @@ func mayBeShelved(task *ledger.Task) bool {
 	return task.Attempts() == 0 && task.End() <= SmallTaskBytes
 }
 
+// stillWaits holds for a task that has had a check or a note since it was saved, and no attempt. Its save is not put off: a
+// backlog brings thousands of those off the shelf in each second, and only a saved one can go back.
+func (s *slot) stillWaits() bool { return s.listed && s.entry != nil && mayBeShelved(&s.entry.Task) }
+
 // mostShelvedAtOnce bounds one eviction to a millisecond or two.
 const mostShelvedAtOnce = 256
 

@@ -5,14 +5,41 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/storage"
 )
+
+func (p pair) leaveInDoubt(task ledger.Key) {
+	a := p.begin(task, 0)
+	p.do(task, &v1.ClaimRequest{Attempt: a, ClaimId: "0123456789abcdef", Seq: 1, Provider: "hotel", Intent: &v1.Intent{Kind: "lodging"}})
+	p.do(task, &v1.ReleaseRequest{Attempt: a})
+}
+
+func TestATaskThatStillOnlyWaitsGoesBackToTheShelfAtTheNextSave(t *testing.T) {
+	p, waiting, working := newPair(t), numbered("waiting", 0), numbered("working", 0)
+	p.leaveInDoubt(waiting)
+	p.begin(working, 0)
+	c := p.leader
+	c.checkpoint(func() {})
+	c.setBudget(waiting, 1)
+	c.setBudget(working, 1)
+
+	const mayLeaveOutFor = 10
+	c.now += idleAfter
+	batch := c.state.NewBatch()
+	c.BeginSave(batch, mayLeaveOutFor)
+	finish(c.SaveStep)
+	must(t, c.state.Write(batch, storage.Mark{}))
+	c.Saved()
+	c.Evict(0, func(ledger.Key) bool { return false })
+	if !c.lookUp(waiting).shelved() || !c.lookUp(working).dirty {
+		t.Fatal("just the task with an attempt must be left out of the save")
+	}
+}
 
 func TestAShelvedTaskIsFollowedAndMetOnceByANewLeader(t *testing.T) {
 	p, changed, untouched, working := newPair(t), numbered("waiting", 0), numbered("waiting", 1), numbered("working", 0)
 	for _, task := range []ledger.Key{changed, untouched} {
-		a := p.begin(task, 0)
-		p.do(task, &v1.ClaimRequest{Attempt: a, ClaimId: "0123456789abcdef", Seq: 1, Provider: "hotel", Intent: &v1.Intent{Kind: "lodging"}})
-		p.do(task, &v1.ReleaseRequest{Attempt: a})
+		p.leaveInDoubt(task)
 	}
 	p.begin(working, 0)
 	c := p.follower
