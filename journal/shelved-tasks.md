@@ -33,4 +33,27 @@ Bundles stay shut while 1,024 rechecks wait for a worker. Otherwise a provider w
 A shelved task still costs each replica about 150 bytes: its slot, its place in the table, and its name. So a million watches take about 200 MiB at a node that leads them all, of the 390 at which 800 MiB are short.
 That is added up from the parts. A run of a million on real nodes needs some 15 million requests, and was not made.
 
-Claims in doubt and pending effects still cost their leader about 1 KiB each, since it lists them by age. [An outage](provider-outage.md) no longer makes many claims in doubt.
+## Claims in doubt
+
+[An outage](provider-outage.md) no longer makes many of these, but calls that hang and workers that die still can. `bench/stalls memory` filled three nodes of 768 MiB with 178,000, and we had blamed the leader's records.
+A profile of the heap showed that those were a fifth of it. Over half was tasks that should have been on the shelf.
+
+A leader logs a note now and then of how long each claim has waited, up to 670 a second in each partition. Each note brings its task back on every replica, with 4 KiB of buffers.
+A live task counted as at work, so [its save was put off](saving-once.md) for up to 10 s, and only a saved task can be shelved. One with no attempt is now saved as soon as an idle one would be.
+
+| One run each, with `-timeout 8m`, on a busy host | Claims taken | The largest node, MiB |
+| --- | --: | --: |
+| Before | 179,000 | 643 |
+| A task that only waits is saved at once | 519,000, in 5 minutes | 690 |
+
+I first guessed that the case gave up too soon, after 5 s with no claim taken. It now waits 20 s, as both runs did, and that alone took it from 154,000 to 179,000.
+
+| What the full node held | MiB | Bytes each |
+| --- | --: | --: |
+| The tracker's record of a claim that it leads: a duty, two maps, three lists and two alarms | 110 | 670 |
+| The same claim in the list of waiting ones: a record, a map and two trees | 50 | 300 |
+| Any task's slot and name, with the packed tasks that are not shelved yet | 110 | 220 |
+| The rest | 62 | |
+
+A million would need the first two rows to come to about 500 bytes. On paper, links within the records and maps keyed by hash give 620. That was not built, since it rewrites the tracker and still falls short.
+To cost only disk, claims must sleep in bundles as watches do, and their list by age must lie in the store, which is a new format.

@@ -57,13 +57,15 @@ func underUlimit(ctx context.Context, r *rig, n int) (work, error) {
 	return timed(func(ctx context.Context) error { return each(ctx, n, paced, r.bookTask) }), r.restartAll(ctx)
 }
 
-// fillMemory ends when every claim has been taken, or when none has been for a while.
+// fillMemory ends when every claim has been taken, when none has been for a while, or when most of its time is up.
+// A node that is nearly full goes in and out of its shortage for minutes, so a longer -timeout gives a higher figure.
 func fillMemory(_ context.Context, r *rig, n int) (work, error) {
 	const shedFor = 20 * time.Second
 	errShed := errors.New("new work is shed")
 	return func(ctx context.Context) (string, error) {
 		filling, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
+		defer time.AfterFunc(r.timeout*3/4, func() { stop(errShed) }).Stop()
 		idle := time.AfterFunc(shedFor, func() { stop(errShed) })
 		defer idle.Stop()
 		var taken atomic.Int64

@@ -10,5 +10,6 @@ A model tester found it on real nodes. After 64,000 finished trips whose first c
 
 **Test.** `TestTasksThatOnlyWaitLeaveMemoryAndAreStillListed`, `TestAShelvedTaskIsFollowedAndMetOnceByANewLeader` and `TestWatchedClaimsTakeLittleMemory`, which was the expected failure.
 
-**What is left.** A pending effect or a claim in doubt costs its leader about 1 KiB, by the sizes of its records. A shelved task costs each replica 150 bytes. Three nodes of 800 MiB took 178,000 claims in doubt, in `bench/stalls memory`.
+**What is left.** Three nodes of 768 MiB take about 500,000 claims in doubt, and then refuse new tasks. The aim is a million. [The entry on shelving](../../shelved-tasks.md#claims-in-doubt) says where the memory goes.
+`TestKnownL201ClaimsInDoubtTakeLittleMemory` is the expected failure.
 A million steps that an [outage](../../provider-outage.md#a-million-waiting-steps) has refused do fit.
