@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -233,5 +234,38 @@ func TestAWorkerBehindARelayIsToldWhyNoNodeAnswers(t *testing.T) {
 	defer cancel()
 	if _, err := c.GetTask(ctx, "trip"); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "127.0.0.1:1:") {
 		t.Errorf("the error is %v", err)
+	}
+}
+
+// A worker that is told of a crowd, by the routes or by quiet_ms, puts its first poll off for up to three seconds.
+func TestARelayTellsOfACrowdOnlyIfThereIsOne(t *testing.T) {
+	for _, c := range []struct {
+		workers            int
+		nodesSaySo, isTold bool
+	}{{1, false, false}, {1, true, true}, {17, false, true}} {
+		nodes := fakeCluster(t, func(_ int, ctx context.Context, _ *v1.Op) *v1.Result {
+			<-ctx.Done()
+			return failure(connect.CodeCanceled, nil)
+		}, "a")
+		routes := nodes[0].routes.Load().CloneVT()
+		routes.Crowded = c.nodesSaySo
+		nodes[0].routes.Store(routes)
+		addr := startRelay(t, nodes).addr
+		var keepAlive v1.ExchangeResponse
+		for range c.workers {
+			send, stream, _ := openStream(t, addr)
+			send(&v1.ExchangeRequest{AllowsQuiet: true, Ops: []*v1.Op{{Id: 1, Request: &v1.Op_PollChores{PollChores: &v1.PollChoresRequest{WaitMs: 20_000}}}}})
+			if data, err := stream.Receive(); err != nil || keepAlive.UnmarshalVT(data) != nil {
+				t.Fatalf("the stream ended with %v", err)
+			}
+		}
+		res, err := http.Post("http://"+addr+ledgerv1connect.StreamGetRoutesProcedure, "application/json", strings.NewReader("{}"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(res.Body)
+		if _ = res.Body.Close(); strings.Contains(string(body), "crowded") != c.isTold || keepAlive.QuietMs > 0 != c.isTold {
+			t.Errorf("%+v: the routes are %s, and quiet_ms is %d", c, body, keepAlive.QuietMs)
+		}
 	}
 }

@@ -55,6 +55,9 @@ func (u *Uplink) Era() Era {
 // Predecessors are the clusters that had the ledger before.
 func (u *Uplink) Predecessors() []string { return u.client.cluster.table.Load().source.Predecessors }
 
+// Crowded reports whether a node has said that it has many clients.
+func (u *Uplink) Crowded() bool { return u.client.cluster.crowded.Load() }
+
 // Heed takes a worker's word of a recovery. From then on, the nodes that missed it turn the uplink away.
 func (u *Uplink) Heed(seen Era) {
 	u.client.cluster.sawGeneration(&v1.GetRoutesResponse{Cluster: seen.Cluster, Generation: seen.Generation})

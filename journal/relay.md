@@ -123,7 +123,7 @@ On 300 nodes the last relay carried 220,000 effects a second with no collapse. T
 | All other scenarios through a relay | CI runs them in Go, with `CONFORMANCE_RELAY=1`. They passed once in the other SDKs. |
 | The audit | A test of `wayfarer` kills one relay and freezes another about every second. |
 
-None of these found a fault in the relay.
+The first run through a relay in CI found [SC21](bugs/SC21-a-relay-always-told-of-a-crowd.md), which earlier runs had passed by chance.
 
 In five earlier runs of `wayfarer` on five nodes, two relays were each killed twice and frozen twice, for a second. Four of the runs also had random faults of the nodes. All audits were clean, and no healthy attempt was fenced.
 

@@ -32,7 +32,7 @@ func TestRelaysAreKilledAndFrozenUnderAFleet(t *testing.T) {
 			}
 		}
 	})
-	o := run(t, write(t, `{"duration_s": 5, "drain_s": 90, "effects_per_s": 200, "workers": 8, "lease_ms": 20000,
+	o := run(t, write(t, `{"duration_s": 5, "drain_s": 90, "effects_per_s": 200, "workers": 40, "lease_ms": 20000,
 		"trips": [{"think_ms": [10, 100]}], "providers": [{"call_ms": [10, 100]}, {"kind": "idempotent", "fail_after": 0.05}]}`),
 		"--addr", strings.Join(cluster.Addrs(), ","), "--relay", killed.Addr+","+frozen.Addr)
 	if o.mustBeClean(t); o.HealthyAttemptsFenced > 0 {

@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -25,12 +26,16 @@ import (
 // An uplink outlasts its last user by keptFor, so that workers which live for one job need no handshake.
 const keptFor = 10 * time.Minute
 
+// The nodes cannot count the workers behind relays, so a relay takes more than this many of its own for a crowd.
+const fewWorkers = 16
+
 // A Relay is an http.Handler for HTTP/1.1.
 type Relay struct {
 	cluster client.Options
 	calls   http.Handler
 	open    context.Context
 	close   context.CancelFunc
+	workers atomic.Int32 // Open streams, of all keys.
 
 	mu      sync.Mutex
 	uplinks map[string]*uplink // By key.
@@ -38,10 +43,14 @@ type Relay struct {
 
 type uplink struct {
 	*client.Uplink
+	relay  *Relay
 	door   *Door
 	users  int // Under Relay.mu.
 	expiry *time.Timer
 }
+
+// inCrowd is what the workers are told. In a crowd they poll later and less, and are sent fewer keep-alives.
+func (u *uplink) inCrowd() bool { return u.relay.workers.Load() > fewWorkers || u.Crowded() }
 
 // New returns a relay to the cluster that the options name. Their Key must be empty, and so must $INTENTLEDGER_KEY.
 func New(cluster client.Options) (*Relay, error) {
@@ -113,7 +122,7 @@ func (r *Relay) join(key string) (*uplink, error) {
 		if err != nil {
 			return nil, err
 		}
-		u = &uplink{Uplink: opened, door: NewDoor(o.Silence)}
+		u = &uplink{Uplink: opened, relay: r, door: NewDoor(o.Silence)}
 		u.expiry = time.AfterFunc(keptFor, func() { r.closeIfUnused(key, u) })
 		r.uplinks[key] = u
 	}
@@ -155,7 +164,7 @@ func (routes) GetRoutes(ctx context.Context, req *v1.GetRoutesRequest) (*v1.GetR
 		Members: []*v1.Member{{Id: id, Name: "relay", Addr: c.addr}},
 		Routes:  []*v1.Route{{Replicas: []uint64{id}, Leader: id}},
 		Cluster: era.Cluster, Generation: era.Generation, Predecessors: c.Predecessors(),
-		Crowded: true, // The nodes cannot count the workers behind relays.
+		Crowded: c.inCrowd(),
 	}, nil
 }
 

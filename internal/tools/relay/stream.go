@@ -29,7 +29,7 @@ const (
 	maxHeldBytes, opBytes = 64 << 20, 1 << 10
 	readWithin            = 10 * time.Second
 	keepAliveEvery        = 70 * time.Millisecond
-	// A stream that is owed only slow results is told to expect silence for so long.
+	// In a crowd, a stream that is owed only slow results is told to expect silence for so long.
 	quietFor = time.Second
 	// maxIdleBytes bounds the buffers that a stream keeps between messages.
 	maxIdleBytes = 64 << 10
@@ -78,6 +78,8 @@ func serveStream(w http.ResponseWriter, req *http.Request) {
 	ctx, end := context.WithCancelCause(req.Context())
 	s := &stream{uplink: callerOf(ctx).uplink, conn: conn, end: end, beat: NewBeat(time.Now()), outstanding: map[uint64]*operation{}}
 	s.era, s.outbox.filled = s.uplink.Era(), make(chan struct{}, 1)
+	s.uplink.relay.workers.Add(1)
+	defer s.uplink.relay.workers.Add(-1)
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	writer.Go(s.write)
@@ -205,7 +207,7 @@ func (s *stream) expectQuiet() (ms uint32) {
 	switch {
 	case len(s.outstanding) == 0:
 		s.keepAliveAt = time.Time{}
-	case s.allowsQuiet.Load():
+	case s.allowsQuiet.Load() && s.uplink.inCrowd():
 		s.planKeepAlive(keepAliveEvery + quietFor)
 		return uint32(quietFor.Milliseconds())
 	default:
