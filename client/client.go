@@ -55,6 +55,7 @@ type Client struct {
 type core struct {
 	cluster   *cluster
 	leases    *renewer
+	turnstile *turnstile
 	trace     func(context.Context, TraceEvent)
 	log       *slog.Logger
 	wallClock func() time.Time
@@ -74,7 +75,7 @@ func New(o Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &core{trace: o.Trace, log: o.Log, wallClock: o.WallClock, hooks: o.Hooks}
+	c := &core{turnstile: processTurnstile, trace: o.Trace, log: o.Log, wallClock: o.WallClock, hooks: o.Hooks}
 	if c.wallClock == nil {
 		c.wallClock = time.Now
 	}

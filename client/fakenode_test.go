@@ -40,6 +40,15 @@ type fakeNode struct {
 // fakeCluster starts one node in each given rack. Node i has id i+1 and leads partition i,
 // and all nodes hold all partitions.
 func fakeCluster(t testing.TB, answer func(node int, ctx context.Context, op *v1.Op) *v1.Result, racks ...string) []*fakeNode {
+	return fakeClusterOn(func(node http.Handler) string {
+		server := httptest.NewServer(node)
+		t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
+		return server.Listener.Addr().String()
+	}, answer, racks...)
+}
+
+// fakeClusterOn is fakeCluster on any network.
+func fakeClusterOn(listen func(http.Handler) (addr string), answer func(node int, ctx context.Context, op *v1.Op) *v1.Result, racks ...string) []*fakeNode {
 	routes := new(v1.GetRoutesResponse)
 	var nodes []*fakeNode
 	for i, rack := range racks {
@@ -48,9 +57,7 @@ func fakeCluster(t testing.TB, answer func(node int, ctx context.Context, op *v1
 		ledgerv1connect.RegisterStreamHandler(rpc, n)
 		ledgerv1connect.RegisterLedgerHandler(rpc, n)
 		connecthttp.Mount(mux, rpc, connecthttp.WithReadMaxBytes(0))
-		server := httptest.NewServer(duplex.Serve(mux))
-		t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
-		n.addr = server.Listener.Addr().String()
+		n.addr = listen(duplex.Serve(mux))
 		nodes = append(nodes, n)
 
 		route := &v1.Route{Partition: uint32(i), FirstHash: ^uint64(0) / uint64(len(racks)) * uint64(i), Leader: uint64(i + 1)}

@@ -1,10 +1,16 @@
 package client
 
 // JamTurnstile is as if the process's runnable goroutines never had their round.
-func JamTurnstile() (free func()) { return fill(turnstile) }
+func JamTurnstile() (free func()) { return fill(processTurnstile.line) }
+
+// JamOwnTurnstile is JamTurnstile for an unused client in a synctest bubble, where the process's would stop the clock.
+func JamOwnTurnstile(c *Client) (free func()) {
+	c.turnstile = newTurnstile()
+	return fill(c.turnstile.line)
+}
 
 // FillBacklog is as if a backlog had no end.
-func FillBacklog() (free func()) { return fill(backlog) }
+func FillBacklog() (free func()) { return fill(processTurnstile.backlog) }
 
 func fill(places chan struct{}) (free func()) {
 	for range cap(places) {

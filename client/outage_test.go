@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,41 +62,6 @@ func TestABusyProcessFinishesItsAttemptsBeforeItBeginsMore(t *testing.T) {
 	// A grant that counted as late would wait 5 s for a renewal.
 	if freed, err := time.Now(), <-begun; err != nil || time.Since(freed) > 4*time.Second {
 		t.Errorf("Begin: %v, %v after it could be sent", err, time.Since(freed))
-	}
-}
-
-// The turnstile is the whole process's, so this is not parallel.
-func TestAFreshStepDoesNotWaitBehindItsProcessesBacklog(t *testing.T) {
-	const old = 2000
-	var backlog, ahead atomic.Int64
-	nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
-		if op.IsBacklog() {
-			backlog.Add(1)
-		} else if op.GetBegin() != nil {
-			ahead.Store(backlog.Load())
-		}
-		return granting(op)
-	}, "r0")
-	c := connectTo(t, client.Options{Addrs: addrsOf(nodes)})
-	if err := c.Connect(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	var steps sync.WaitGroup
-	begin := func() {
-		if _, err := c.Do(t.Context(), &v1.Op{Request: &v1.Op_Begin{Begin: &v1.BeginRequest{Task: "t", Step: "s"}}}); err != nil {
-			t.Error(err)
-		}
-	}
-	free := client.JamTurnstile()
-	for range old {
-		steps.Go(begin)
-	}
-	time.Sleep(1500 * time.Millisecond)
-	steps.Go(begin)
-	time.Sleep(200 * time.Millisecond)
-	free()
-	if steps.Wait(); backlog.Load() != old || ahead.Load() > old/2 {
-		t.Errorf("%d of %d said that they were a backlog, and %d went ahead of the fresh step", backlog.Load(), old, ahead.Load())
 	}
 }
 

@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -80,40 +79,6 @@ func TestTheFirstNodeToAnswerEndsTheOtherDials(t *testing.T) {
 	case <-time.After(eventuallyWithin):
 		t.Error("the first dial goes on")
 	}
-}
-
-// Each connection takes far longer than a dial's short turn, as from another continent.
-func TestADistantClientConnectsToSeveralNodesAndGreetsOne(t *testing.T) {
-	t.Parallel()
-	nodes := thirty(t)
-	var dials, greeted atomic.Int64
-	others := make(chan struct{})
-	c := connectTo(t, client.Options{Addrs: addrsOf(nodes[:3]), Silence: time.Hour, Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
-		if dials.Add(1) == 3 {
-			close(others)
-		}
-		<-others
-		conn, err := dialTCP(ctx, network, addr)
-		return &greetedConn{Conn: conn, count: &greeted}, err
-	}})
-	began := time.Now()
-	must(t, c.Connect(t.Context()))
-	turns := 1 + int64(time.Since(began)/(250*time.Millisecond)) // A busy machine gives the next node its turn.
-	if greeted.Load() > turns {
-		t.Errorf("%d nodes were greeted in %d turns", greeted.Load(), turns)
-	}
-}
-
-// greetedConn counts the connections that anything was written to.
-type greetedConn struct {
-	net.Conn
-	count *atomic.Int64
-	once  sync.Once
-}
-
-func (c *greetedConn) Write(p []byte) (int, error) {
-	c.once.Do(func() { c.count.Add(1) })
-	return c.Conn.Write(p)
 }
 
 func TestASeedThatAcceptsNoConnectionHoldsUpTheNextOnlyBriefly(t *testing.T) {

@@ -27,43 +27,49 @@ const (
 	placeKeptFor = 2 * time.Second
 )
 
-var turnstile, backlog = make(chan struct{}, turnstileWidth), make(chan struct{}, backlogWidth)
+type turnstile struct{ line, backlog chan struct{} }
+
+func newTurnstile() *turnstile {
+	return &turnstile{make(chan struct{}, turnstileWidth), make(chan struct{}, backlogWidth)}
+}
+
+var processTurnstile = newTurnstile()
 
 func opensWork(op *v1.Op) bool { return op.GetBegin() != nil || op.GetSetTask() != nil }
 
-// passTurnstile returns the request to send, and what to call once that is answered or given up. It also returns if ctx ends.
-func passTurnstile(ctx context.Context, op *v1.Op, mayHaveLanded bool) (_ *v1.Op, answered func()) {
+// pass returns the request to send, and what to call once that is answered or given up. It also returns if ctx ends.
+func (t *turnstile) pass(ctx context.Context, op *v1.Op, mayHaveLanded bool) (_ *v1.Op, answered func()) {
 	if !opensWork(op) {
 		return op, func() {}
 	}
-	if mayHaveLanded && enter(ctx, turnstile, nil) || !op.IsBacklog() && enterFresh(ctx) {
-		leaveTurnstile()
+	if mayHaveLanded && enter(ctx, t.line, nil) || !op.IsBacklog() && t.enterFresh(ctx) {
+		t.leave()
 		return op, func() {}
 	}
 	steppedAside := time.Now()
-	if !enter(ctx, backlog, nil) {
+	if !enter(ctx, t.backlog, nil) {
 		return op, func() {}
 	}
-	if enter(ctx, turnstile, nil) {
-		leaveTurnstile()
+	if enter(ctx, t.line, nil) {
+		t.leave()
 	}
 	if time.Since(steppedAside) > backlogAfter-stepAsideAfter {
 		op = asBacklog(op)
 	}
-	timer := time.AfterFunc(placeKeptFor, func() { <-backlog })
+	timer := time.AfterFunc(placeKeptFor, func() { <-t.backlog })
 	return op, func() {
 		if timer.Stop() {
-			<-backlog
+			<-t.backlog
 		}
 	}
 }
 
-func enterFresh(ctx context.Context) bool {
+func (t *turnstile) enterFresh(ctx context.Context) bool {
 	select {
-	case turnstile <- struct{}{}: // Most need no timer.
+	case t.line <- struct{}{}: // Most need no timer.
 		return true
 	default:
-		return enter(ctx, turnstile, time.After(stepAsideAfter))
+		return enter(ctx, t.line, time.After(stepAsideAfter))
 	}
 }
 
@@ -77,9 +83,9 @@ func enter(ctx context.Context, places chan<- struct{}, timeUp <-chan time.Time)
 	return false
 }
 
-func leaveTurnstile() {
+func (t *turnstile) leave() {
 	runtime.Gosched()
-	<-turnstile
+	<-t.line
 }
 
 func asBacklog(op *v1.Op) *v1.Op {
