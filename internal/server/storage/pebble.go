@@ -29,8 +29,9 @@ const closePatience = 5 * time.Second
 type pebbleKV struct {
 	pebbleReader
 	db        *pebble.DB
-	dirty     atomic.Bool // There were commits since the last Flush.
-	snapshots sync.Map    // Its keys are the open ones.
+	dirty     atomic.Bool  // There were commits since the last Flush.
+	snapshots sync.Map     // Its keys are the open ones.
+	writing   sync.RWMutex // Writes share it, and Close takes it.
 	reclaimer reclaimer
 	finder    finder
 
@@ -242,6 +243,15 @@ func (p *pebbleKV) await(until context.Context, call func() error) error {
 
 func (p *pebbleKV) guard(call func() error) error { return p.await(p.failed, call) }
 
+// write is guard for a call that fills the memtable. It goes on after a failure has let its caller go, so Close must not free that yet.
+func (p *pebbleKV) write(call func() error) error {
+	return p.guard(func() error {
+		p.writing.RLock()
+		defer p.writing.RUnlock()
+		return call()
+	})
+}
+
 func (p *pebbleKV) Get(key []byte) ([]byte, error) {
 	value, err := p.finder.get(key)
 	return value, p.noticed(err)
@@ -268,6 +278,8 @@ func (p *pebbleKV) Close() error {
 		defer p.guarded.closing.Store(false) // A repair opens the store twice.
 		p.reclaimer.stop()
 		p.scrubber.closeFile()
+		p.writing.Lock()
+		defer p.writing.Unlock()
 		for s := range p.snapshots.Range {
 			_ = s.(pebbleSnapshot).Close()
 		}

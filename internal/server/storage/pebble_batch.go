@@ -38,7 +38,7 @@ func (b *pebbleBatch) Commit() error {
 	b.kv.reclaimer.commits.RLock()
 	defer b.kv.reclaimer.commits.RUnlock()
 	b.kv.dirty.Store(true)
-	if err := b.kv.guard(func() error {
+	if err := b.kv.write(func() error {
 		return errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close(), b.kv.finder.outdate())
 	}); err != nil {
 		return err

@@ -117,9 +117,9 @@ func (p *pebbleKV) writeAgain(key []byte) error {
 	case err != nil:
 		return err
 	case value == nil:
-		return p.guard(func() error { return p.db.Delete(key, pebble.NoSync) })
+		return p.write(func() error { return p.db.Delete(key, pebble.NoSync) })
 	}
-	return p.guard(func() error { return p.db.Set(key, value, pebble.NoSync) })
+	return p.write(func() error { return p.db.Set(key, value, pebble.NoSync) })
 }
 
 // rewriteBlobs has Pebble rewrite every blob file that has garbage now.
