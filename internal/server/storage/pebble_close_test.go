@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"runtime"
 	"testing"
 
@@ -32,7 +33,9 @@ func TestCloseWaitsForACommitThatAFailureHasAbandoned(t *testing.T) {
 			runtime.Gosched()
 		}
 		kv.fail(ErrDamaged)
-		<-ended
+		if err := <-ended; err != nil && !errors.Is(err, ErrDamaged) {
+			t.Fatal(err)
+		}
 		if err := kv.Close(); err != nil && kv.halted.Err() == nil {
 			t.Fatal(err)
 		}
