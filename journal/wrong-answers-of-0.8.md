@@ -41,4 +41,4 @@ P36 in a global, OR5, and TU1 in plain code stay. Their files in `bugs/open/` sa
 | A backup to a URL writes a local folder, and the scraper's key reads payloads | LD1, LD2 | Fixed |
 | A trace blames the wrong provider, and `claims` says that a missing check is repeated | PS4, GS4, TY6, TL9 | Fixed |
 | The console denies a receipt, misreports a close or a refused retry, or misleads on spending | TL5 to TL8 | Fixed |
-| Audits after a provider's outage had strays | | See [the runs of that fault](sick-nodes.md). |
+| Audits after a provider's outage had strays | | Those runs were cut short. With time to drain, 2,000 and 4,000 effects a second had clean audits on de2000b6. |

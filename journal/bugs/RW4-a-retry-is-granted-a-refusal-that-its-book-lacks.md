@@ -26,6 +26,7 @@ In a full book, an effect follows a refusal, or takes the slot of a declined cal
 
 Four calls showed one more family. A full book had a refusal, and lacked the later call that made room for it. Such a book now gives each of its refusals again, except in a stated loop.
 That was at first only so if the step had gone on to make an effect. A fifth of the scope then had 16 wrong runs, whose steps had only cancelled something.
+In some, a declined call was made anew and left the book, which was then full no longer. So such a call now gets its first answer if a refusal follows it.
 
 A refusal that may pass left no note at level 6 either. It depends on calls that are under way, so to grant it in a retry is like a provider that relents.
 

@@ -15,6 +15,7 @@ var foundPrograms = map[string][]string{
 		"room book no-suite 900 replace; payment:card charge visa total replace; batch mail:ann unspecified welcome 0 refuse after=room + mail:bob unspecified invitation 0 refuse after=room; mail:bob unspecified hello 0 refuse plain",
 	},
 	"RW4": {
+		"room book no-loft 500 replace card budget; car book van 400 refuse card budget; payment charge visa total replace card; room cancel-named",
 		"room book savoy 450 swap card budget; room book no-loft 500 replace card budget; car book van 400 refuse card budget; room cancel-named",
 		"car book van 400 refuse card budget; room:bob book lodge 150 replace card budget; car book van 400 refuse card budget; room cancel-named",
 	},
