@@ -51,6 +51,21 @@ func aRepeatedChargeMakesNoRefusedRefundGood(tr *trip) {
 	must(tr, a.Finish(tr.ctx, nil))
 }
 
+func theNextRefundMakesNoSecondOneUnderAKeyGood(tr *trip) {
+	a, charge := tr.begin(tr.step("pay")), tr.a.stay(1, 4)
+	charge.Intent, charge.Purpose, charge.Amount = &client.Intent{Kind: "payment"}, client.Charge, 300
+	refund := charge
+	refund.Purpose, refund.Key, refund.Amount = client.Refund, "first", 30
+	second, next := refund, refund
+	second.Request, second.Amount, next.Key = []byte("another"), 80, "next"
+	tr.perform(a, charge)
+	tr.perform(a, refund)
+	_, err := a.Perform(tr.ctx, second)
+	wantErr(tr, err, client.ErrDiffers)
+	tr.perform(a, next)
+	wantErr(tr, a.Finish(tr.ctx, nil), client.ErrUnmet)
+}
+
 func noRefundOrRepeatMakesASecondChargeGood(tr *trip) {
 	charge := tr.a.stay(1, 4)
 	charge.Intent, charge.Purpose, charge.Amount = &client.Intent{Kind: "payment"}, client.Charge, 100

@@ -122,6 +122,17 @@ def test_after_a_no_the_model_may_write_something_else_and_finish(desk):
     assert desk.hotel.standing() == ["sorry"]
 
 
+def test_a_no_leaves_the_earlier_yes_kept(desk):
+    def ask_for(guest):
+        return lambda talk: talk.pause([{"id": guest, "name": "seat", "args": {"guest": guest}}])
+
+    ann = desk.run(ask_for("ann")).question
+    bob = desk.run(ask_for("bob"), approved=ann).question
+    cy = desk.run(ask_for("cy"), rejected=bob).question
+    desk.run(briefing, approved=cy, allow_undone=True)
+    assert desk.hotel.standing() == ["ann", "cy"]
+
+
 def test_a_no_after_a_yes_does_not_deny_what_was_made(desk):
     question = desk.ask()
     with pytest.raises(ConnectionError):

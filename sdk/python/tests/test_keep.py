@@ -46,16 +46,18 @@ def test_the_first_call_does_not_make_the_second_good(ledger, task, send, policy
         attempt.finish()
 
 
-def test_no_refund_or_repeat_makes_a_second_charge_good(client, task, hotel):
+@pytest.mark.parametrize(("second", "key"), [("charge", {}), ("refund", {"key": "first"})])
+def test_no_refund_or_repeat_makes_a_second_call_good(client, task, hotel, second, key):
     def pay(attempt, purpose, amount, **more):
         terms = {"provider": hotel.provider, "request": amount, "amount": amount, "currency": "eur", **more}
         attempt.perform(il.Intent("payment"), hotel.book, purpose=purpose, **terms)
 
-    for _ in range(2):  # The retry is handed the charge and the refund.
+    for _ in range(2):  # The retry is handed the charge and the refunds.
         attempt = client.begin(task, "pay", takeover=True)
         pay(attempt, "charge", 100)
+        pay(attempt, "refund", 10, key="first")
         with pytest.raises(il.Differs):
-            pay(attempt, "charge", 250)
+            pay(attempt, second, 25, **key)
         pay(attempt, "refund", 30, key="goodwill")
         pay(attempt, "charge", 100)
         with pytest.raises(il.Unmet):

@@ -166,6 +166,18 @@ for (const purpose of ["refund", "add"] as const) {
   }
 }
 
+test("the next refund does not make one good whose key was taken", async () => {
+  const { step, stay } = await trip();
+  const refund = (a: Attempt, key: string, amount: number) => a.perform({ ...stay, ...charging, purpose: "refund", key, amount, request: amount, outsideSale: { receipt: "ch_1", amount: 200 } });
+  async function work(a: Attempt) {
+    await refund(a, "first", 30);
+    await assert.rejects(refund(a, "first", 80), { code: "differs" });
+    await refund(a, "second", 30);
+    await refund(a, "first", 30);
+  }
+  for (const delivery of [1, 2]) await assert.rejects(ledger.run(step, work), { code: "unmet" }, `delivery ${delivery}`);
+});
+
 test("no refund or repeat makes a second charge good", async () => {
   const { step, stay } = await trip();
   const charge = { ...stay, ...charging, amount: 100 };

@@ -18,6 +18,7 @@ async function desk() {
       call: ({ room }: { room: string }, grant) => (room === "full" ? Promise.reject(new Declined("no room")) : hotel.book(grant)),
     }),
     write: ledger.protect({ name: "write", provider: hotel, intent: { kind: "email" }, call: (_: { text: string }, grant) => hotel.book(grant) }),
+    seat: ledger.protect({ name: "seat", provider: hotel, intent: ({ guest }: { guest: string }) => ({ kind: "seat", subject: guest }), call: (_, grant) => hotel.book(grant) }),
     keep_effect: keepEffect,
   };
   const run = (work: (talk: Talk) => Promise<unknown>, options?: Partial<ConversationStep>) => converse(ledger, { ...step, tools, requires: [], ...options }, work);
@@ -83,6 +84,16 @@ test("after a no, the model may write something else and finish", async () => {
   const apologize = (talk: Talk) => talk.turn([{ id: "4", name: "write", args: { text: "sorry" } }]).then(() => talk.briefing);
   assert.match(String((await run(apologize, { rejected: await ask() })).result), /A person said no to book/);
   assert.equal(hotel.calls, 1);
+});
+
+test("a no leaves the earlier yes kept", async () => {
+  const { hotel, run } = await desk();
+  const askFor = (guest: string) => (talk: Talk) => talk.pause([{ id: guest, name: "seat", args: { guest } }]);
+  const { question: ann } = await run(askFor("ann"));
+  const { question: bob } = await run(askFor("bob"), { approved: ann });
+  const { question: cy } = await run(askFor("cy"), { rejected: bob });
+  await run(briefing, { approved: cy, allowUndone: true });
+  assert.equal(hotel.calls, 2);
 });
 
 test("a no after a yes does not deny what was made", async () => {

@@ -165,15 +165,19 @@ async def converse(
     if len(by_name) < len(tools) or not all(map(is_protected, tools)):
         raise TypeError("tools must be protected functions with different names. Leave the others to the framework")
     offered(by_name)
+    told_no = None
     if rejected:  # In an attempt of its own. The one that resumes a question is held to its calls.
         async with conversing(ledger, task, step, options) as conversation:
             if not isinstance(conversation, Finished):
                 await Talk(conversation, by_name)._resume(rejected, rejecting=True)
+                told_no = conversation
     async with conversing(ledger, task, step, options) as conversation:
         if isinstance(conversation, Finished):
             return Ending(conversation.result)
         talk = Talk(conversation, by_name)
         await talk._begin(approved, rejected)
+        if told_no is not None:
+            await conversation.count_on(told_no)
         try:
             result = await work(talk)
         except Exception:

@@ -49,6 +49,12 @@ export class Conversation {
     return briefing;
   }
 
+  /** Keeps the effects that the model was told of in an earlier attempt. It will not ask for them again. */
+  async countOn(told: Iterable<string>): Promise<void> {
+    for (const token of told) this.told.add(token);
+    await Promise.all(this.attempt.parts.resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));
+  }
+
   /** Notes that the model is being called. It then reads the briefing, which tells it what has changed during a pause. */
   briefed(): void {
     const { life, begun } = this.attempt.parts;
@@ -114,11 +120,10 @@ export class Conversation {
   }
 
   async #resume(pause: Pause) {
-    const { life, outcomes, resolver } = this.attempt.parts;
+    const { life, outcomes } = this.attempt.parts;
     outcomes.all = pause.outcomes;
     for (const tool of pause.malformed) outcomes.malformed.add(tool);
-    for (const token of pause.told) this.told.add(token);
-    await Promise.all(resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));
+    await this.countOn(pause.told);
     await this.#restoreDrift();
     const begun = await life.fly(undefined, (signal) => life.beginAgain(signal, pause.approval));
     life.seen = this.#resumedView = begun.view;

@@ -152,11 +152,12 @@ export async function converse(ledger: Ledger, step: ConversationStep, work: (ta
   needRequires(own satisfies Step);
   if (approved && rejected) throw invalid("a question is either approved or rejected");
   if (!Object.values(tools).every(isProtected)) throw invalid("tools must be functions that ledger.protect returned. Leave the others to the framework");
+  let toldNo: Conversation | undefined;
   if (rejected) {
     // In an attempt of its own. The one that resumes a question is held to its calls.
     const attempt = await ledger.begin(own);
     if (attempt.done) return { result: attempt.result };
-    await new Talk(ledger, new Conversation(attempt), tools).reject(rejected).finally(() => attempt.release());
+    await new Talk(ledger, (toldNo = new Conversation(attempt)), tools).reject(rejected).finally(() => attempt.release());
   }
   let talk: Talk | undefined;
   try {
@@ -164,6 +165,7 @@ export async function converse(ledger: Ledger, step: ConversationStep, work: (ta
       const conversation = new Conversation(attempt);
       const begun = (talk = new Talk(ledger, conversation, tools));
       await begun.begin(step);
+      if (toldNo) await conversation.countOn(toldNo.told);
       return conversation.finish(await currentToolCall.run(undefined, () => work(begun)).finally(() => begun.throwIfStopped()));
     });
     return { result };
