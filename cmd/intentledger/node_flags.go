@@ -66,6 +66,8 @@ func parseNode(args []string) (*nodeOptions, error) {
 	// TLS and keys are off so that a node on loopback needs no setup. Any other node must have them. See journal/security.md.
 	certsDir := f.String("certs", "", "this node's `DIR` from intentledger certs; turns on TLS and API keys")
 	f.DurationVar(&o.trustKeysFor, "trust-keys-for", frontend.DefaultTrustKeysFor, "take no API key after this `TIME` without the directory, which may have revoked it")
+	// Profiles show where a node's time and memory go. They are off because the port asks for no key, and shows the
+	// command line. Turn them on while you measure. journal/where-the-time-goes.md has what they showed.
 	f.StringVar(&o.pprof, "pprof", "", "serve Go's profiles at this loopback `HOST:PORT`")
 	addTracesTo(f, &o.tracesTo)
 	f.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")

@@ -314,12 +314,9 @@ func (x *call) relistForCorrection(effect *claim) bool {
 			if (listed != nil && listed.unfounded()) == x.repricedSince(base, x.graph.basisOf(at).since) {
 				continue
 			}
-			if x.told > dependentsPerCommand {
+			if !x.relistInTime(at) {
 				return false
 			}
-			end := x.history.End()
-			x.relist(at)
-			x.told += count(x.history.End() != end)
 		}
 	}
 	return true

@@ -202,13 +202,21 @@ func (x *call) listUnpaid(effect *claim) bool {
 		if c := x.activeAt(at); c != nil && c.listed() || x.claimAt(at).state != compensated { // Those that are done cost no read.
 			continue
 		}
-		if x.told > dependentsPerCommand {
+		if !x.relistInTime(at) {
 			return false
 		}
-		end := x.history.End()
-		x.relist(at)
-		x.told += count(x.history.End() != end)
 	}
+	return true
+}
+
+// relistInTime relists a claim, unless this command has told as many dependents as it may.
+func (x *call) relistInTime(at offset) bool {
+	if x.told > dependentsPerCommand {
+		return false
+	}
+	end := x.history.End()
+	x.relist(at)
+	x.told += count(x.history.End() != end)
 	return true
 }
 

@@ -124,10 +124,7 @@ func PrepareReview(r *wire.Review) *v1.Error {
 	return c.Err()
 }
 
-// LevelFor returns the lowest cluster level at which a command may be carried out.
-func LevelFor(c *wire.Command) uint32 { return OperationOf(c.Request()).LevelFor(c) }
-
-// LevelFor is the function of that name, for a command of this operation.
+// LevelFor returns the lowest cluster level at which a command of this operation may be carried out.
 func (o *Operation) LevelFor(c *wire.Command) uint32 { return max(c.Level(), o.level) }
 
 // Methods is how many numbers MethodNumber has.

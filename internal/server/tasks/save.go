@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/ledger/taskstore"
 	"intentledger/internal/server/prefetch"
 )
 
@@ -19,7 +20,7 @@ type saves struct {
 // An unsavedTask has its route at hand, so that the lists can be searched without touching the tasks.
 type unsavedTask struct {
 	id    slotID
-	route ledger.Route
+	route taskstore.Route
 }
 
 // Saves counts those that have begun.
@@ -41,8 +42,8 @@ func (c *Cache) makeDirty(s *slot) {
 	s.usedAt = c.owner.Now()
 	if !s.dirty {
 		s.dirty, s.dirtyAfter = true, c.begun
-		hash := ledger.RoutingHash(c.key(s).Name)
-		c.dirty = append(c.dirty, unsavedTask{s.id, ledger.RouteOfHash(hash)})
+		hash := taskstore.RoutingHash(c.key(s).Name)
+		c.dirty = append(c.dirty, unsavedTask{s.id, taskstore.RouteOfHash(hash)})
 		c.addName(hash)
 		c.scanNames(scanPagesAtOnce)
 	}
@@ -114,7 +115,7 @@ func (c *Cache) saveIfOwed(s *slot) {
 
 func (c *Cache) savePacked(s *slot) {
 	c.parts[0] = c.packed(s)[s.savedEnd:]
-	c.batch.PutLasting(ledger.ChunkKey(c.key(s), uint64(s.savedBytes())), c.parts[:])
+	c.batch.PutLasting(taskstore.ChunkKey(c.key(s), uint64(s.savedBytes())), c.parts[:])
 	s.savedEnd = s.end
 }
 
@@ -157,7 +158,7 @@ func (c *Cache) warmAhead(list []unsavedTask, i int) {
 }
 
 // UnsavedOn lists the tasks with a route that the store may not show yet.
-func (c *Cache) UnsavedOn(route ledger.Route) (tasks []ledger.Key) {
+func (c *Cache) UnsavedOn(route taskstore.Route) (tasks []ledger.Key) {
 	for _, list := range [][]unsavedTask{c.dirty, c.saving} {
 		for _, task := range list {
 			if task.route == route {

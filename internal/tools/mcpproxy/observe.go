@@ -12,6 +12,7 @@ import (
 
 // ObserveOnly makes the proxy protect nothing: it lists every tool, and sends each call that changes no
 // effect as the agent wrote it. The client that is given to Run must be in observe-only mode too.
+// Turn it on only to try a file on running agents, with no risk of a wrong refusal. See journal/observe-only.md.
 func (c *Config) ObserveOnly() { c.observeOnly = true }
 
 // observe sends a call, and has it recorded in the background if the file protects its tool.
