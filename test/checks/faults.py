@@ -281,9 +281,9 @@ class Faults:
     def failing_drives(self, *nodes: Node) -> None:
         """Some writes or flushes end with an error, and are lost. A node may stop. Then the power fails."""
         self.await_whole()
-        failing = self.dice.choice([nodes[:1], nodes[:2], nodes])
+        failing, percent = self.dice.choice([nodes[:1], nodes, nodes]), self.dice.choice([2, 20, 100, 100])
         for node in failing:
-            node.drive.order(f"fail {self.dice.choice([2, 20, 100])}")
+            node.drive.order(f"fail {percent}")
         self.linger(1, 3)
         self.cluster.cut_power_dead_or_alive(*failing)
         self.cluster.start(*failing)
