@@ -65,32 +65,36 @@ func (x *call) listIfKeptLate(s *step, c *claim) {
 		last--
 	}
 	first := slices.IndexFunc(s.claims, isAlike)
-	if x.attemptOf(s.claims[first].at) != x.attemptOf(s.claims[last].at) && !x.onlyPausedSince(c, s) {
+	if x.attemptOf(s.claims[first].at) != x.attemptOf(s.claims[last].at) && !x.onlyPausedAfter(c, s) {
 		x.listAsLeftOut(c)
 	}
 }
 
-// onlyPausedSince reports whether a claim's attempt asked a question, and each later one has carried a question on. Their model remembers the call.
-func (t rulebook) onlyPausedSince(c *claim, s *step) bool {
+// onlyPausedAfter reports whether a claim's attempt went on to ask a question, and no run sent another of its kind before the answer came.
+// The run with that answer is no retry, since its model remembers the call.
+func (t rulebook) onlyPausedAfter(c *claim, s *step) (asked bool) {
 	if s.turns == nil {
 		return false
 	}
-	own, asked, fresh := t.attemptOf(c.at), false, map[offset]bool{}
+	own, later := t.attemptOf(c.at), map[offset]bool{}
 	for at := range t.factsBeyond(c.at, false) {
-		if at > c.at+attemptSearchBytes {
-			break
-		}
 		var f fact
-		if t.read(at, &f); f.kind == factBegan && f.name == s.name {
-			fresh[at] = true
-		} else if f.kind == factTurn {
-			told := t.turnsOf(s).TurnFact(uint64(at))
-			if asked = asked || f.attempt == own && told.GetPaused() != nil; told.GetResumed() != nil || told.GetOpened().GetQuestion() != 0 {
-				delete(fresh, f.attempt)
+		switch t.read(at, &f); {
+		case at > c.at+attemptSearchBytes:
+			return asked
+		case f.kind == factBegan && f.name == s.name:
+			later[at] = true
+		case f.kind == factGranted && later[f.attempt] && f.terms.kind == c.heldSlot().kind:
+			return false
+		case f.kind == factTurn && f.attempt == own:
+			asked = asked || t.turnsOf(s).TurnFact(uint64(at)).GetPaused() != nil
+		case f.kind == factTurn && later[f.attempt]:
+			if told := t.turnsOf(s).TurnFact(uint64(at)); told.GetResumed() != nil || told.GetOpened().GetQuestion() != 0 {
+				return asked
 			}
 		}
 	}
-	return asked && len(fresh) == 0
+	return asked
 }
 
 func (x *call) listAsLeftOut(c *claim) {
