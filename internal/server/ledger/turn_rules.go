@@ -24,9 +24,9 @@ type stepTurns struct {
 
 func (t rulebook) turnsOf(s *step) stepTurns { return stepTurns{t, s} }
 
-// judge holds the step's book as it is now. It costs an allocation, so the usual path tests for a book first.
-func (u stepTurns) judge() turns.Judge {
-	return turns.Judge{Book: u.step.turns, Since: u.step.order(), Task: u}
+// judge holds the step's book as it is now.
+func (u stepTurns) judge() turns.Judge[stepTurns] {
+	return turns.Judge[stepTurns]{Book: u.step.turns, Since: u.step.order(), Task: u}
 }
 
 // turnID names the turn that was opened or paused at an offset. The floor keeps an id from before a restore from

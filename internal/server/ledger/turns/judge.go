@@ -25,14 +25,14 @@ type Task interface {
 }
 
 // A Judge judges the turns of one step, and records nothing.
-type Judge struct {
+type Judge[T Task] struct {
 	Book  *Book          // May be nil.
 	Since history.Offset // The step's first attempt, or the one that reopened it. Earlier questions are forgotten.
-	Task  Task
+	Task  T              // Held by value, since an interface would cost an allocation.
 }
 
 // QuestionAt returns nil if the step has no paused turn there.
-func (u Judge) QuestionAt(at history.Offset) *Question {
+func (u Judge[T]) QuestionAt(at history.Offset) *Question {
 	if at < u.Since || u.Book.pausedAt(at) == nil {
 		return nil
 	}
@@ -42,13 +42,13 @@ func (u Judge) QuestionAt(at history.Offset) *Question {
 }
 
 // Resumed is the paused turn that the live attempt carries on, or nil.
-func (u Judge) Resumed() *Question {
+func (u Judge[T]) Resumed() *Question {
 	return u.QuestionAt(history.Offset(u.Book.State().GetResumed().GetTurn()))
 }
 
 // Unmade returns the calls that the live attempt answers for although it may never have heard of them: those that a person
 // rejected, and those of its paused turn that have not come back. So no summary of a conversation can lose a rejection.
-func (u Judge) Unmade() []*wire.CallTerms {
+func (u Judge[T]) Unmade() []*wire.CallTerms {
 	calls := slices.Clone(u.Book.State().GetRejected())
 	if q := u.Resumed(); q != nil {
 		calls = append(calls, q.Undone...)
@@ -62,7 +62,7 @@ func (u Judge) Unmade() []*wire.CallTerms {
 }
 
 // CopiesToReject returns the facts that make a no hold for the same call in the step's other open questions. A job that is delivered twice asks twice.
-func (u Judge) CopiesToReject(q *Question, answers []*wire.CallProgress) (facts []*wire.TurnFact) {
+func (u Judge[T]) CopiesToReject(q *Question, answers []*wire.CallProgress) (facts []*wire.TurnFact) {
 	rejected := map[uint64][]*wire.CallTerms{}
 	for _, terms := range q.Calls {
 		if terms.Wording != 0 && CallNamed(answers, terms.Id).GetEnd() == Rejected {

@@ -11,7 +11,7 @@ import (
 )
 
 // EndOf says how a call has ended. Unless that is recorded, its claim shows it.
-func (u Judge) EndOf(call *wire.CallProgress) v1.TurnCallEnd {
+func (u Judge[T]) EndOf(call *wire.CallProgress) v1.TurnCallEnd {
 	if call.End != UnderWay || call.Claim == 0 {
 		return call.End
 	}
@@ -19,7 +19,7 @@ func (u Judge) EndOf(call *wire.CallProgress) v1.TurnCallEnd {
 }
 
 // ends yields the calls of a turn with their ends. It looks up no claim of a wave that is known to have succeeded.
-func (u Judge) ends(turn *wire.OpenedTurn) func(yield func(*wire.CallProgress, v1.TurnCallEnd) bool) {
+func (u Judge[T]) ends(turn *wire.OpenedTurn) func(yield func(*wire.CallProgress, v1.TurnCallEnd) bool) {
 	var reached uint32
 	for _, c := range turn.Calls {
 		if c.Started {
@@ -40,7 +40,7 @@ func (u Judge) ends(turn *wire.OpenedTurn) func(yield func(*wire.CallProgress, v
 }
 
 // IsStopped reports whether the turn was refused, or one of its calls has failed or been rejected.
-func (u Judge) IsStopped(turn *wire.OpenedTurn) bool {
+func (u Judge[T]) IsStopped(turn *wire.OpenedTurn) bool {
 	for _, end := range u.ends(turn) {
 		if end == Failed || end == Rejected {
 			return true
@@ -49,7 +49,7 @@ func (u Judge) IsStopped(turn *wire.OpenedTurn) bool {
 	return turn.Refused
 }
 
-func (u Judge) hasEnded(turn *wire.OpenedTurn) bool {
+func (u Judge[T]) hasEnded(turn *wire.OpenedTurn) bool {
 	stopped := u.IsStopped(turn)
 	for c, end := range u.ends(turn) {
 		if end == UnderWay && (c.Started || !stopped) {
@@ -60,7 +60,7 @@ func (u Judge) hasEnded(turn *wire.OpenedTurn) bool {
 }
 
 // PlaceOf is for a call of the turn at an offset.
-func (u Judge) PlaceOf(at history.Offset, call string) (p Place) {
+func (u Judge[T]) PlaceOf(at history.Offset, call string) (p Place) {
 	p.Turn = u.Book.OpenAt(at)
 	p.Call = CallNamed(p.Turn.GetCalls(), call)
 	if p.Call.GetStarted() {
@@ -83,7 +83,7 @@ func (u Judge) PlaceOf(at history.Offset, call string) (p Place) {
 }
 
 // Ending is nil if a caller's word on a call adds nothing. It cannot make a success of what the ledger has not seen succeed.
-func (u Judge) Ending(turn *wire.OpenedTurn, was *wire.CallProgress, end v1.TurnCallEnd) *wire.TurnFact {
+func (u Judge[T]) Ending(turn *wire.OpenedTurn, was *wire.CallProgress, end v1.TurnCallEnd) *wire.TurnFact {
 	if was.End != UnderWay || end == Done && (!was.OpenEnded || u.EndOf(was) == Failed) {
 		return nil
 	}
@@ -98,7 +98,7 @@ func (u Judge) Ending(turn *wire.OpenedTurn, was *wire.CallProgress, end v1.Turn
 
 // TurnsToForget returns the turns that have ended, but for the newest. A client need not report the end of a last wave, so
 // some never do. Past the limit the oldest go as well, except the one that a new turn is within.
-func (u Judge) TurnsToForget(within history.Offset) (forgotten []uint64) {
+func (u Judge[T]) TurnsToForget(within history.Offset) (forgotten []uint64) {
 	open := u.Book.State().GetOpen()
 	for _, turn := range open[:max(0, len(open)-keptTurns)] {
 		if history.Offset(turn.At) != within && (len(open)-len(forgotten) >= MaxOpenTurns || u.hasEnded(turn)) {

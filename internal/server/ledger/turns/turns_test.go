@@ -24,7 +24,7 @@ func (s *step) EndOfClaim(c *wire.CallProgress) v1.TurnCallEnd  { return s.claim
 func (s *step) WasMade(*wire.CallTerms, history.Offset) bool    { return s.made }
 func (s *step) WasTried(*wire.CallTerms, *v1.ClaimRequest) bool { return false }
 
-func (s *step) judge() Judge { return Judge{Book: &s.Book, Task: s} }
+func (s *step) judge() Judge[*step] { return Judge[*step]{Book: &s.Book, Task: s} }
 
 func (s *step) record(told *wire.TurnFact) history.Offset {
 	s.facts = append(s.facts, wire.Encode(told))
@@ -139,7 +139,7 @@ func TestQuestionsOutlastTheirAttemptAndASaveButNotAReopening(t *testing.T) {
 	if read.OpenAt(turn) != nil || read.PausedUnder("pay") != question || read.Weight() != saved.Weight() {
 		t.Errorf("it reads back as %v", read.State())
 	}
-	if q := (Judge{Book: read, Task: s, Since: question + 1}).QuestionAt(question); q != nil {
+	if q := (Judge[*step]{Book: read, Task: s, Since: question + 1}).QuestionAt(question); q != nil {
 		t.Errorf("after a reopening it still has %v", q.Question)
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // ApprovedTerms returns what a person was asked about a call of the turn at an offset. That is 0 for a claim outside any turn.
-func (u Judge) ApprovedTerms(at history.Offset, call string) []*wire.CallTerms {
+func (u Judge[T]) ApprovedTerms(at history.Offset, call string) []*wire.CallTerms {
 	turn := u.Book.OpenAt(at)
 	switch {
 	case turn.GetQuestion() == 0:
@@ -23,7 +23,7 @@ func (u Judge) ApprovedTerms(at history.Offset, call string) []*wire.CallTerms {
 
 // CompareWithYes finds nothing wrong with a claim that was approved, or that the question was not about. unknown is
 // the call that a claim may be, if the question had no amount for that.
-func (u Judge) CompareWithYes(approved []*wire.CallTerms, now *wire.CallTerms, r *v1.ClaimRequest) (gotNo, isOther bool, unknown *wire.CallTerms) {
+func (u Judge[T]) CompareWithYes(approved []*wire.CallTerms, now *wire.CallTerms, r *v1.ClaimRequest) (gotNo, isOther bool, unknown *wire.CallTerms) {
 	gotNo, isOther = u.guardGotNo(approved, now) || r.Turn == nil && u.turnGotNo(now), u.usesAnothersYes(approved, now, r)
 	for _, then := range approved {
 		switch {
@@ -40,7 +40,7 @@ func (u Judge) CompareWithYes(approved []*wire.CallTerms, now *wire.CallTerms, r
 }
 
 // turnGotNo reports whether a claim outside any turn asks for no less than a tool call that a person has rejected, with no other question about it.
-func (u Judge) turnGotNo(now *wire.CallTerms) (gotNo bool) {
+func (u Judge[T]) turnGotNo(now *wire.CallTerms) (gotNo bool) {
 	q := u.Resumed()
 	if q == nil {
 		return false
@@ -58,19 +58,19 @@ func (u Judge) turnGotNo(now *wire.CallTerms) (gotNo bool) {
 }
 
 // CameBack reports whether the live attempt has asked for a guard's call as it was approved, whatever the answer was.
-func (u Judge) CameBack(approved *wire.CallTerms) bool {
+func (u Judge[T]) CameBack(approved *wire.CallTerms) bool {
 	return slices.Contains(u.Book.State().GetResumed().GetCameBack(), GuardedName(approved))
 }
 
 // guardGotNo reports whether a person has rejected a guard's call of the question that the attempt carries on.
-func (u Judge) guardGotNo(approved []*wire.CallTerms, now *wire.CallTerms) bool {
+func (u Judge[T]) guardGotNo(approved []*wire.CallTerms, now *wire.CallTerms) bool {
 	return slices.ContainsFunc(approved, func(then *wire.CallTerms) bool {
 		return then.Id == "" && SameTerms(then, now) && u.Resumed().AnswerTo(GuardedName(then)) == Rejected
 	})
 }
 
 // usesAnothersYes reports whether a claim would go on the yes that a guard got for some other call.
-func (u Judge) usesAnothersYes(approved []*wire.CallTerms, now *wire.CallTerms, r *v1.ClaimRequest) bool {
+func (u Judge[T]) usesAnothersYes(approved []*wire.CallTerms, now *wire.CallTerms, r *v1.ClaimRequest) bool {
 	if slices.ContainsFunc(approved, func(then *wire.CallTerms) bool { return then.Id != "" || SameTerms(then, now) }) {
 		return false
 	}
@@ -97,7 +97,7 @@ func (u Judge) usesAnothersYes(approved []*wire.CallTerms, now *wire.CallTerms, 
 
 // GuardsCover reports whether a claim that was granted for one amount may go on at another, on some other guard's yes. The yes
 // to a dearer first choice covers a call that has none of its own.
-func (u Judge) GuardsCover(now *wire.CallTerms, granted int64) bool {
+func (u Judge[T]) GuardsCover(now *wire.CallTerms, granted int64) bool {
 	guards := u.Resumed().TermsFor("")
 	inSlot := slices.ContainsFunc(guards, func(then *wire.CallTerms) bool { return competes(then, now) })
 	hasOwn := slices.ContainsFunc(guards, func(then *wire.CallTerms) bool {
