@@ -139,7 +139,7 @@ func (q *Queue) extend(now time.Duration, id choreID) {
 
 func (q *Queue) settle(now time.Duration, id choreID, outcome v1.Outcome) {
 	if served(outcome) {
-		q.pacer.served() // even if the chore has timed out
+		q.pacer.served(now) // even if the chore has timed out
 	}
 	if c := q.outAs(id); c != nil {
 		q.release(now, c, outcome)

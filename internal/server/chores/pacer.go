@@ -27,6 +27,9 @@ const (
 	// They may go faster while the ledger has room to spare. They never go slower, even in an
 	// overload, since they are what frees blocked tasks.
 	spareChoresPerS = 12_000
+	// When a provider has been down, each finding frees an attempt that claims again, just as the refused callers
+	// come back. So that pace then starts low, and doubles so many times. See journal/provider-outage.md.
+	returnDoublings, returnDoublesIn = 5, 2 * time.Second
 
 	// max_checks_per_s may make up for this much lost time, since starts come only at ticks.
 	rateSlack = 10 * time.Millisecond
@@ -38,6 +41,7 @@ type pacer struct {
 	ledgerAt time.Duration // the next start that spares the ledger
 
 	ledgerHasRoom bool
+	wholePaceAt   time.Duration // See returnDoublings.
 
 	stepAt           time.Duration
 	peak, peakBefore int // batches out, in this rampStep and the last
@@ -76,7 +80,8 @@ func (p *pacer) handedOut(now time.Duration, chores, partitions int) {
 	if p.ledgerHasRoom {
 		perS = max(perS, spareChoresPerS)
 	}
-	p.ledgerAt = max(p.ledgerAt, now-rateSlack) + time.Duration(chores)*time.Second/time.Duration(perS)
+	doublingsLeft := max(p.wholePaceAt-now+returnDoublesIn-1, 0) / returnDoublesIn
+	p.ledgerAt = max(p.ledgerAt, now-rateSlack) + time.Duration(chores)*time.Second/time.Duration(perS>>doublingsLeft)
 }
 
 func (p *pacer) throttled(now time.Duration) {
@@ -84,6 +89,11 @@ func (p *pacer) throttled(now time.Duration) {
 	p.pauses++
 }
 
-func (p *pacer) served() { p.pauses, p.failures = 0, 0 }
+func (p *pacer) served(now time.Duration) {
+	if p.failures >= downAfter {
+		p.wholePaceAt = now + returnDoublings*returnDoublesIn
+	}
+	p.pauses, p.failures = 0, 0
+}
 
 func (p *pacer) failed() { p.failures++ }

@@ -208,6 +208,24 @@ func TestAProviderThatIsDownIsOnlyProbed(t *testing.T) {
 	}
 }
 
+func TestAProviderThatIsBackGetsItsChecksInNoWave(t *testing.T) {
+	w, answer := newWorld(t, 1, 5, &v1.SetProviderRequest{Capacity: 2000}), unknown
+	times := w.answering(func(*v1.Chore) v1.Outcome { return answer })
+	w.doubt(2400)
+	w.run(30 * time.Second)
+	w.queue.SetLedgerHasRoom(true)
+	answer, *times = exists, nil
+	w.run(15 * time.Second)
+	if len(*times) < 2400 {
+		t.Fatalf("only %d were checked", len(*times))
+	}
+	for i, at := range (*times)[400:] {
+		if took := at - (*times)[i]; took < 200*ms {
+			t.Fatalf("400 checks went out in %v", took)
+		}
+	}
+}
+
 func TestAPollIsAnsweredOnce(t *testing.T) {
 	w := small(t, &v1.SetProviderRequest{})
 	var answers [3][]int
