@@ -70,7 +70,11 @@ func fillMemory(_ context.Context, r *rig, n int) (work, error) {
 		defer idle.Stop()
 		var taken atomic.Int64
 		err := each(filling, n, paced, func(ctx context.Context, i int) error {
-			if err := doubt(ctx, r.client(i), name("task", i)); err != nil && !errors.Is(err, client.ErrFenced) { // That is the answer to a second copy.
+			h, err := hold(ctx, r.client(i), name("task", i), "book", &v1.ClaimRequest{Intent: slot("book")})
+			if err != nil {
+				return err
+			}
+			if err := giveBack(ctx, h); err != nil {
 				return err
 			}
 			taken.Add(1)
@@ -87,6 +91,14 @@ func fillMemory(_ context.Context, r *rig, n int) (work, error) {
 	}, nil
 }
 
+// giveBack takes FENCED for done, since that is the answer to a second copy of a Release.
+func giveBack(ctx context.Context, h held) error {
+	if err := h.release(ctx); !errors.Is(err, client.ErrFenced) {
+		return err
+	}
+	return nil
+}
+
 // outage gives each step back, as its worker would after a failed call or a refusal.
 func outage(_ context.Context, r *rig, n int) (work, error) {
 	var inDoubt atomic.Int64
@@ -99,10 +111,7 @@ func outage(_ context.Context, r *rig, n int) (work, error) {
 		if err != nil && !errors.Is(err, client.ErrProviderDown) {
 			return err
 		}
-		if err := h.release(ctx); !errors.Is(err, client.ErrFenced) { // That is the answer to a second copy.
-			return err
-		}
-		return nil
+		return giveBack(ctx, h)
 	}
 	return func(ctx context.Context) (string, error) {
 		began := time.Now()
