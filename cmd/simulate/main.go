@@ -33,6 +33,7 @@ func main() {
 	flag.DurationVar(&o.Length, "length", 0, "virtual time under faults (default 2s to 16s, by seed)")
 	trace := flag.Bool("trace", false, "print the faults, requests, replies and commits of one seed")
 	flag.BoolVar(&o.Envelopes, "envelopes", false, "add the traffic between nodes to the trace")
+	flag.StringVar(&o.OnlyWith, "only-with", "", "pass over the seeds that have not enabled the fault of this `NAME`")
 	most := flag.Int("failures", 1, "stop after this many seeds have failed")
 	lines := flag.Int("lines", 40, "replay the first seed that fails, and print so many lines of its trace; 0 for no replay")
 	flag.Usage = func() {
@@ -93,5 +94,5 @@ func sweep(first, count uint64, mostFailures, lines int, o sim.Options) (clean b
 	}
 	fmt.Printf("%d seeds from %d on: %d clean, %d failed; %v simulated in %v\n",
 		ran, first, ran-failed, failed, virtual.Round(time.Second), time.Since(began).Round(100*time.Millisecond))
-	return failed == 0
+	return ran > 0 && failed == 0
 }

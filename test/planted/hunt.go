@@ -24,6 +24,11 @@ var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 // allCores is held by a hunt that takes them all. Each of those needs gigabytes.
 var allCores sync.Mutex
 
+// faultNeededBy spares a rare bug's hunt the seeds that cannot show it, which are two in three.
+var faultNeededBy = map[string]string{
+	"a node that goes on at a level that it does not know": "nodes change their release",
+}
+
 var failedSeed = regexp.MustCompile(`(?m)^seed (\d+) fails ([^:]+):`)
 
 // A field is a folder with programs in which all the bugs are planted.
@@ -120,7 +125,7 @@ func (s seeds) hunt(simulator string, b bug) (seed uint64, check string, err err
 		defer allCores.Unlock()
 		threads = cap(cores)
 	}
-	out, err := b.wake(threads, simulator, "-lines", "0", "-seed", fmt.Sprint(s.first), "-seeds", fmt.Sprint(s.most))
+	out, err := b.wake(threads, simulator, "-lines", "0", "-only-with", faultNeededBy[b.name], "-seed", fmt.Sprint(s.first), "-seeds", fmt.Sprint(s.most))
 	if err == nil {
 		return 0, "", nil
 	}

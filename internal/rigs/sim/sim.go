@@ -17,6 +17,8 @@ import (
 type Options struct {
 	// Length is how long faults and new work go on, in virtual time. With 0 the seed decides.
 	Length time.Duration
+	// OnlyWith, if set, has Sweep pass over the seeds that have not enabled the fault of this name.
+	OnlyWith string
 	// Trace, if set, gets a line for each fault, request, reply and committed entry.
 	Trace io.Writer
 	// Envelopes adds the traffic between nodes to the trace.

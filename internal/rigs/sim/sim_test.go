@@ -102,3 +102,20 @@ func BenchmarkSeed(b *testing.B) {
 		}
 	}
 }
+
+func TestASweepForOneFaultPassesOverNoSeedInWhichItStrikes(t *testing.T) {
+	t.Parallel()
+	const name, count = "nodes change their release", 12
+	chosen := map[uint64]bool{}
+	for r := range Sweep(1, count, Options{OnlyWith: name}) {
+		chosen[r.Seed] = true
+	}
+	for r := range Sweep(1, count, Options{}) {
+		if r.Counts["fault: "+name] > 0 && !chosen[r.Seed] {
+			t.Errorf("it passes over seed %d", r.Seed)
+		}
+	}
+	if len(chosen) == 0 || len(chosen) == count {
+		t.Errorf("it ran %d seeds of %d", len(chosen), count)
+	}
+}

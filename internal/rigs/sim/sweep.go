@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,7 +21,11 @@ func Sweep(first, count uint64, o Options) iter.Seq[Result] {
 		for range runtime.GOMAXPROCS(0) {
 			workers.Go(func() {
 				for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
-					results <- Run(first+i, o)
+					if seed := first + i; enables(seed, o.OnlyWith) {
+						results <- Run(seed, o)
+					} else {
+						results <- Result{Seed: seed}
+					}
 				}
 			})
 		}
@@ -33,12 +38,17 @@ func Sweep(first, count uint64, o Options) iter.Seq[Result] {
 			early[r.Seed] = r
 			for r, ok := early[due]; ok && wanted; r, ok = early[due] {
 				delete(early, due)
-				if due, wanted = due+1, yield(r); !wanted {
+				passedOver := r.Counts == nil
+				if due, wanted = due+1, passedOver || yield(r); !wanted {
 					next.Store(count)
 				}
 			}
 		}
 	}
+}
+
+func enables(seed uint64, faultName string) bool {
+	return faultName == "" || slices.ContainsFunc(newWorld(seed, Options{}).faults, func(f fault) bool { return f.name == faultName })
 }
 
 // Explain replays a seed that failed. It returns the end of its trace, which is the failure,
