@@ -52,7 +52,8 @@ The machine's speed moved by a half within minutes, so variants of the simulator
 
 A planted bug's first 100 seeds now take one core, and the seed that fails is not replayed for its trace. The control runs only the seeds that caught a bug, since the simulator's
 part runs the others anyway. It still did its work: when a change broke the simulator's judge, the control refused every range whose catches were due to that.
-134 of about 150 hunts end within 100 seeds. The rarest bug needs a change of release, so its hunt passes over the two seeds in three that have none.
+134 of about 150 hunts end within 100 seeds. The rarest bug needs a change of release, so its hunt passes over the two seeds in three that have none. Seed 7,720 then caught it, for 650 core-seconds.
+Any change to the code deals the seeds anew, so that hunt may now and then reach its limit of 20,000.
 
 The second stage no longer runs `go vet`, installs a second Python environment, or compiles the made-up next release. Packages with no clock moved to the first.
 My first queue used `wait -n`, and let five parts start where four were meant. The cores were 80% busy. Python's part took 736 s, of which pytest had 593, and all others had ended after 523.
