@@ -84,3 +84,12 @@ So the default stays, and **a cluster made with defaults on three nodes still sp
 
 With `--partitions 30`, three real nodes with TLS grew to 30 under 300 effects a second, in one run. Within 30 s of the 27 starting, each node held three replicas and led one partition. All 27 were then removed again, one by one.
 The audit was clean, and no healthy attempt was fenced. The 30 shared three cores, which were full from then on: the p99 was 6 s while they joined and about 0.2 s afterwards. So this shows where the leaders go, and not what growth costs.
+
+One run on 30 machines of three cores shows that. Three nodes with `--partitions 30` carried the whole fleet through relays, at edc78de1, and 27 more started at once. The audit was clean, and no healthy attempt was fenced.
+
+| | The 20 s before | The 30 s after | The next 50 s |
+| --- | --- | --- | --- |
+| New work's p50 and p99, ms | 188, 500 | 99, 1,655 | 34, 169 |
+| Nodes that lead at its end | 3 | 28 | 27 |
+
+Each of the 30 led at some time. The three that led nothing at the end had found themselves sick, on hosts that withheld up to 1.7 cores. The first three nodes were full, and shed 1,637 requests while their replicas were copied.

@@ -87,6 +87,30 @@ In the five calm minutes 12 of the 120 partitions changed their leader, so **the
 Which packets does a node of the 30 send that one of a 3 does not, and do fewer of them close the gap? On one machine, three nodes at 9,000 effects a second sent 1.04 messages of answers for each one of requests from 2 relays, and 1.12 with 20.
 So answers already leave together there. But a packet on loopback costs little, and the relays' gaps were a quarter of those at the limit. We use the same 30 machines of three cores and 20 of eight, count each kind of packet, and try each change alone.
 
+### Two trials that gained nothing
+
+Both are in b70b6cb9, and were taken out again. Each row is one run, in this order, with clean audits. Rates are in thousands of effects a second, and packets are those that the median node sends in a second at the last step.
+
+| | Carried of 288 offered | Of 380 | p50 at 18, ms | Answers | To peers | Acknowledgements | Calls between nodes, in all |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| One of 30 | 238 | | 49 | 2,900 | 2,200 | 1,700 | 36,000 |
+| Ten of 3 | 279 | | 46 | 760 | 1,800 | 1,100 | 9,500 |
+| 30, with 12 ms between a stream's answers | 238 | | **74** | 2,000 | 2,400 | 1,700 | 36,000 |
+| 30, where a partition whose chores are all asleep reports seldom | 243 | | 40 | 3,000 | 2,300 | 1,800 | 36,000 |
+| Ten of 3 | 273 | **318** | 48 | 910 | 1,300 | 900 | 6,500 |
+| One of 30 | 234 | **254** | 50 | 3,500 | 2,100 | 1,700 | 37,000 |
+
+- **Gathered answers** took away a third of the answers' packets, but only 4% of the tunnel's CPU. They added 25 ms to a light load's median.
+- **I was wrong about the reports.** The change removed none that we could count. Calls between nodes grow with the load, from 7,000 a second at 18,000 effects to 36,000, so they do not come from the calm beat.
+  They are probably those of storms, in which each of 120 partitions reports ten times a second. I did not slow those: they protect providers, and the trackers' work was under 1% of a node's profile.
+- **The limit is the slowest trios.** At 288,000 offered, 14 of the 30 nodes shed over 500 Begins a second, while the others answered a Commit in 14 to 46 ms. In the ten clusters, two nodes shed as many.
+  At 380,000, all but the node took 1.0 of a machine's three cores under one of 30, and 0.8 under ten of 3. The node then used 1.2 cores, against 1.3. So on these machines a node does not have two cores of its own.
+
+## The question for the release
+
+Do the goals hold on the release's build, three times in turn, with a step past the limit of both arrangements? We give each of the 30 machines a fourth core, so that the tunnel need not take the node's two. That was decided before those runs, and the pair above stands as the result for three cores.
+A second cluster, of 100 machines of seven cores, then runs the brief's 300 nodes on that build.
+
 ## The overload that no node sees
 
 The first relay (74ac9f5b) ran each operation on a goroutine. On 300 nodes it carried 182,000 effects a second, where direct workers had reached 108,000. But the nodes were half idle and shed nothing: the workers' machines were full.
