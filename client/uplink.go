@@ -21,6 +21,12 @@ const uplinkWait = time.Second
 // It sends each operation once, to its leader. Whether to send it again is for the worker to decide, as after a node's failure.
 type Uplink struct{ client *Client }
 
+// CheckUplink returns what NewUplink would refuse, and dials nothing.
+func CheckUplink(o Options) error {
+	_, _, err := newDialer(o)
+	return err
+}
+
 // NewUplink starts connecting in the background.
 func NewUplink(o Options) (*Uplink, error) {
 	o.gathers = true

@@ -54,11 +54,9 @@ func (u *uplink) inCrowd() bool { return u.relay.workers.Load() > fewWorkers || 
 
 // New returns a relay to the cluster that the options name. Their Key must be empty, and so must $INTENTLEDGER_KEY.
 func New(cluster client.Options) (*Relay, error) {
-	trial, err := client.NewUplink(cluster)
-	if err != nil {
+	if err := client.CheckUplink(cluster); err != nil {
 		return nil, err
 	}
-	trial.Close()
 
 	services, rpc := connect.NewServer(), http.NewServeMux()
 	ledgerv1connect.RegisterStreamHandler(services, routes{})
