@@ -58,6 +58,21 @@ func (r *testRelay) worker(t *testing.T) *client.Client {
 	return c
 }
 
+// forwardingCluster names the leader in the result of a read that came to another node, as real nodes do.
+// Otherwise one read that is sent before its leader's connection is up teaches the relay a wrong route for good.
+func forwardingCluster(t *testing.T, answer func(int, context.Context, *v1.Op) *v1.Result, racks ...string) []*fakeNode {
+	var routes atomic.Pointer[v1.GetRoutesResponse]
+	nodes := fakeCluster(t, func(node int, ctx context.Context, op *v1.Op) *v1.Result {
+		res := answer(node, ctx, op)
+		if leader := v1.FindRoute(routes.Load().Routes, op.Task()); op.GetGetTask() != nil && leader != node {
+			res.ServedBy = uint64(leader + 1)
+		}
+		return res
+	}, racks...)
+	routes.Store(nodes[0].routes.Load())
+	return nodes
+}
+
 // awaitLeaders returns once the relay sends straight to each of the nodes, which answer reads with whoAmI.
 func awaitLeaders(t *testing.T, c *client.Client, nodes []*fakeNode) {
 	for i := range nodes {
@@ -66,7 +81,7 @@ func awaitLeaders(t *testing.T, c *client.Client, nodes []*fakeNode) {
 }
 
 func TestWorkersBehindARelayShareOneStreamToEachLeader(t *testing.T) {
-	nodes := fakeCluster(t, whoAmI, "a", "b", "c")
+	nodes := forwardingCluster(t, whoAmI, "a", "b", "c")
 	r := startRelay(t, nodes)
 	awaitLeaders(t, r.worker(t), nodes)
 	var workers sync.WaitGroup
@@ -89,7 +104,7 @@ func TestWorkersBehindARelayShareOneStreamToEachLeader(t *testing.T) {
 }
 
 func TestARelayRenewsAtEachLeaderAndDoesNotWaitForAStuckOne(t *testing.T) {
-	nodes := fakeCluster(t, func(node int, ctx context.Context, op *v1.Op) *v1.Result {
+	nodes := forwardingCluster(t, func(node int, ctx context.Context, op *v1.Op) *v1.Result {
 		switch {
 		case op.GetRenew() == nil:
 			return whoAmI(node, ctx, op)
@@ -123,7 +138,7 @@ func TestARelayRenewsAtEachLeaderAndDoesNotWaitForAStuckOne(t *testing.T) {
 }
 
 func TestAWorkerBehindARelayLeavesASilentLeader(t *testing.T) {
-	nodes := fakeCluster(t, whoAmI, "a", "b", "c")
+	nodes := forwardingCluster(t, whoAmI, "a", "b", "c")
 	c := startRelay(t, nodes).worker(t)
 	awaitLeaders(t, c, nodes)
 	nodes[1].silent.Store(true)

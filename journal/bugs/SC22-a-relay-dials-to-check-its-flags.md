@@ -8,4 +8,6 @@ A relay that was starting could open a stream to a node with no key, and close i
 
 **Fix.** It checks the options without an uplink.
 
-**Test.** `TestWorkersBehindARelayShareOneStreamToEachLeader`, unchanged. With the race detector on busy cores it failed 33 of 329 runs before the fix, and RESULT after it.
+**Test.** `TestWorkersBehindARelayShareOneStreamToEachLeader`. With the race detector on busy cores it counted two streams in 33 of 329 runs before the fix, and in none of 274 after it.
+
+Three of those 274 failed otherwise, by a fault of the test. Its fake nodes answered a read for another leader without `served_by`, so the relay could learn a wrong route for good. They now name the leader, and 359 of 359 runs passed. The test's checks are as they were.
