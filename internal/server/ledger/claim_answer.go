@@ -23,14 +23,14 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		}
 		return refusal
 	}
-	result := &v1.Result{Response: &v1.Result_Claim{Claim: &v1.ClaimResponse{}}}
+	result := x.env.Room.Claim()
 	response, c := result.GetClaim(), v.claim
 	switch {
 	case v.ruling == claimGranted && r.Dry != nil:
 		response.Granted, response.Refunded = !r.Dry.NeedsOnly, x.refundedFor(r, v)
 		response.Needs = x.showList(v.needs, limits.MaxListedClaims, limits.MaxListedPayloadBytes)
 	case c.state == claimed:
-		response.Granted, response.Claim, response.Unread = true, x.show(c), c.flags.has(flagUnread)
+		response.Granted, response.Claim, response.Unread = true, x.showInAnswer(c), c.flags.has(flagUnread)
 		if x.graph != nil {
 			response.Needs = x.showList(x.confirmedNeeds(c), limits.MaxListedClaims, limits.MaxListedPayloadBytes)
 			response.Cancelled = advice.Summarize(x.showMadeRoom(x.baseOf(c)))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/wire"
 )
 
 // These turn decisions and claims into the API's messages, whose names and payloads share the history's memory.
@@ -25,8 +26,15 @@ func (t folder) brief(c *claim) ClaimView {
 
 func (t presenter) show(c *claim) *v1.Claim { return t.showWithChain(c, t.chainOf(c)) }
 
+// showInAnswer is show for a claim that goes nowhere but into the command's answer.
+func (x *call) showInAnswer(c *claim) *v1.Claim { return x.showIn(x.env.Room, c, x.chainOf(c)) }
+
 func (t presenter) showWithChain(c *claim, chain []*v1.Amended) *v1.Claim {
-	shown := t.showBare(c)
+	return t.showIn(nil, c, chain)
+}
+
+func (t presenter) showIn(room *wire.AnswerRoom, c *claim, chain []*v1.Amended) *v1.Claim {
+	shown := t.showBareIn(room, c)
 	shown.Request, shown.Receipt = t.payload(c.at), t.payload(c.receipt)
 	shown.Amended = chain
 	return shown
@@ -51,10 +59,13 @@ func (t presenter) showIfFitting(c *claim, limit int) *v1.Claim {
 }
 
 // showBare leaves out the payloads.
-func (t presenter) showBare(c *claim) *v1.Claim {
-	s := &v1.Claim{Intent: &v1.Intent{Kind: c.kind, Subject: c.subject}}
+func (t presenter) showBare(c *claim) *v1.Claim { return t.showBareIn(nil, c) }
+
+func (t presenter) showBareIn(room *wire.AnswerRoom, c *claim) *v1.Claim {
+	s := room.Shown(c.spanned)
+	s.Intent.Kind, s.Intent.Subject = c.kind, c.subject
 	if c.spanned {
-		s.Intent.Span = &v1.Span{From: c.from, To: c.to}
+		s.Intent.Span.From, s.Intent.Span.To = c.from, c.to
 	}
 	s.Token, s.Task, s.Step, s.Epoch = c.tokenText(), t.key.Name, c.stepName, c.epoch
 	s.Fence, s.State, s.Provider, s.Budget, s.Amount = c.fence, v1.ClaimState(c.state), c.provider, c.budget, c.amount
