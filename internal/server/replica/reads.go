@@ -12,12 +12,13 @@ import (
 	"intentledger/internal/server/wire"
 )
 
-// reads wait for a majority to confirm that this replica still leads, and then for their turn.
+// reads wait for a majority to confirm that this replica still leads, and then for their turn. A round
+// of heartbeats does that, and so does the commit of an entry that was made after they came; see proposal.
 type reads struct {
 	newReads    []*call.Request // in no round yet
 	readRounds  []readRound
 	lastRoundID uint64
-	unconfirmed map[ledger.Key]int // counts the reads above, by task
+	unconfirmed map[ledger.Key]int // counts the reads above and those in proposals, by task
 	confirmed   *sched.Queue
 	restUntil   time.Duration // see answerReads
 	charged     time.Duration // see ChargeRead
@@ -72,6 +73,15 @@ func (r *Replica) confirmReads() {
 	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.lastRoundID))
 }
 
+// takeReadsForEntry is for an entry that is about to be proposed. Its commit shows as much as heartbeats would, and
+// spares a busy shard two packets and a pass. While commits are slow, heartbeats are far quicker. See journal/plain-second.md.
+func (r *Replica) takeReadsForEntry() (taken []*call.Request) {
+	if r.CommitsPromptly() {
+		taken, r.newReads = r.newReads, nil
+	}
+	return taken
+}
+
 func (r *Replica) roundIsOut() bool {
 	return len(r.readRounds) > 0 && r.readRounds[len(r.readRounds)-1].index == 0
 }
@@ -99,15 +109,19 @@ func (r *Replica) serveReads(states []raft.ReadState) {
 		}
 	}
 	for len(r.readRounds) > 0 && r.readRounds[0].index != 0 && r.readRounds[0].index <= r.applied.Index {
-		for _, q := range r.readRounds[0].requests {
-			r.unconfirmed[q.Task]--
-			if r.unconfirmed[q.Task] == 0 {
-				delete(r.unconfirmed, q.Task)
-			}
-			r.confirmed.Push(q)
-		}
+		r.queueConfirmed(r.readRounds[0].requests)
 		r.readRounds[0] = readRound{}
 		r.readRounds = r.readRounds[1:]
+	}
+}
+
+func (r *Replica) queueConfirmed(requests []*call.Request) {
+	for _, q := range requests {
+		r.unconfirmed[q.Task]--
+		if r.unconfirmed[q.Task] == 0 {
+			delete(r.unconfirmed, q.Task)
+		}
+		r.confirmed.Push(q)
 	}
 }
 

@@ -60,6 +60,7 @@ type proposal struct {
 	writes    int             // as its queue counts them
 	requests  []*call.Request // nil once they have been bounced
 	reads     []heldRead      // that have seen it
+	confirms  []*call.Request // reads that came before it was made
 	// checkpoint holds the state as of this entry, and must not be written unless that commits.
 	checkpoint *storage.Batch
 }
@@ -137,12 +138,14 @@ func (r *Replica) CommitsPromptly() bool {
 	return now-r.landedAt < promptFor && now >= r.slowUntil && !oneIsLate
 }
 
-// beginRound makes the queued writes due, and asks a majority to confirm the new reads.
+// beginRound makes the queued writes due. It asks a majority to confirm the new reads, unless the writes' entry will.
 func (r *Replica) beginRound() {
 	if r.queued.Ready() {
 		r.due = r.queued.Len()
 	}
-	r.confirmReads()
+	if !r.writesDue() || !r.CommitsPromptly() {
+		r.confirmReads()
+	}
 }
 
 // Due reports whether work waits for Judge. A follower may have some too.
@@ -202,6 +205,7 @@ func (r *Replica) proposeEntry(slice timeSlice) (size int) {
 	first := r.queued.Pull()
 	if first == nil {
 		r.due = 0 // Their tasks are being fetched, and they join a later round.
+		r.confirmReads()
 		return 0
 	}
 	requests := make([]*call.Request, 0, min(1+r.Gathered(), SliceBytes/smallCommand))
@@ -227,6 +231,7 @@ func (r *Replica) proposeEntry(slice timeSlice) (size int) {
 	}
 	r.proposals = append(r.proposals, proposal{
 		at: r.host.Now(), term: r.term, committed: committed, bytes: len(entry), writes: len(requests), requests: requests,
+		confirms: r.takeReadsForEntry(),
 	})
 	if err := r.raft.Propose(entry); err != nil {
 		panic(fmt.Errorf("group %d: Raft refused an entry that was judged already: %w", r.group, err))
@@ -254,6 +259,7 @@ func (r *Replica) commitProposal(size int) {
 		r.queued.Landed(p.writes, r.landedAt-p.at)
 		r.host.Landed(size)
 	}
+	r.queueConfirmed(p.confirms) // First, since committed may end the service, which bounces them.
 	p.committed(p.requests != nil)
 	for _, read := range p.reads {
 		read.request.Answer(read.reply)
@@ -327,7 +333,8 @@ func (r *Replica) stopServing() {
 		for _, read := range r.proposals[i].reads {
 			read.request.Bounce()
 		}
-		r.proposals[i].requests, r.proposals[i].reads = nil, nil
+		bounceAll(r.proposals[i].confirms)
+		r.proposals[i].requests, r.proposals[i].reads, r.proposals[i].confirms = nil, nil, nil
 	}
 	bounceAll(r.queued.Drain())
 	r.due = 0
