@@ -29,6 +29,7 @@ func trials(mostSeeds uint64) []trial {
 		{lawBugs, model.catch},
 		{rareAccountBugs, accountTests.catch},
 		{rareReadBugs, lateConfirmation.catch},
+		{entryReadBugs, lateConfirmation.catch},
 		{crowdedHoldBugs, crowdedHold.catch},
 		{rareWitnessBugs, witnessScenes.catch},
 		{bugs, seeds{1, mostSeeds}.catch},

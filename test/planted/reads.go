@@ -12,3 +12,11 @@ var rareReadBugs = []bug{
 			"last.requests, r.newReads = append(last.requests, r.newReads...), nil\n}\nif len(r.newReads) == 0 {"},
 	}},
 }
+
+// entryReadBugs must fail the staged scene.
+var entryReadBugs = []bug{
+	{"a read that an earlier entry confirms", []edit{
+		{"replica/reads.go", "roundIsOut := r.roundIsOut()", "if n := len(r.proposals); n > 0 {\n" +
+			"r.proposals[n-1].confirms, r.newReads = append(r.proposals[n-1].confirms, r.newReads...), nil\n}\nroundIsOut := r.roundIsOut()"},
+	}},
+}

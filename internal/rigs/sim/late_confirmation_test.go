@@ -9,13 +9,23 @@ import (
 )
 
 func TestALateConfirmationPassesNoNewerRead(t *testing.T) {
+	readAfterLateAnswers(t, func(_ scene, trip *trip) any { return &v1.ListEffectsRequest{Task: trip.task} })
+}
+
+func TestALateConfirmationOfAnEntryPassesNoNewerRead(t *testing.T) {
+	readAfterLateAnswers(t, func(s scene, _ *trip) any {
+		return &v1.BeginRequest{Task: s.tripIn(1).task, Step: "s", AttemptId: s.unique("a"), LeaseMs: 1000}
+	})
+}
+
+func readAfterLateAnswers(t *testing.T, first func(scene, *trip) any) {
 	play(t, set(3, 3, 1), func(s scene) {
 		trip := s.tripIn(1)
 		leader, b, c := s.trio()
-		// The followers confirm a first read, but their answers are held up until the leader has been replaced.
+		// The followers confirm a first request, but their answers are held up until the leader has been replaced.
 		arrival := s.now + 30*time.Second
 		s.link(b, leader).lastAt, s.link(c, leader).lastAt = arrival, arrival
-		s.post(leader, s.command(&v1.ListEffectsRequest{Task: trip.task}), time.Second, func(*v1.Result) {})
+		s.post(leader, s.command(first(s, trip)), time.Second, func(*v1.Result) {})
 		s.sleep(10 * ms)
 		s.drops = func(_, to *machine, _ *wire.GroupMessage) bool { return to == leader }
 		leader.pause()
