@@ -21,3 +21,30 @@ func TestReadsOfManyTasksHoldUpNoWrite(t *testing.T) {
 	g.await(crowd...)
 	g.demandShortPasses()
 }
+
+// readBesideAWrite sends both in one pass, to a leader whose commits are prompt.
+func (g *group) readBesideAWrite() *asked {
+	g.run(time.Second)
+	g.begin("earlier", "s", time.Minute)
+	g.send(g.beginning("written", "s", time.Minute))
+	return g.send(&v1.ListEffectsRequest{Task: "earlier"})
+}
+
+func TestAReadBesideAWriteNeedsNoHeartbeats(t *testing.T) {
+	g := newGroup(t)
+	g.await(g.readBesideAWrite())
+	if sent := g.leader().readBeats; sent != 0 {
+		t.Errorf("%d were sent", sent)
+	}
+	g.do(&v1.ListEffectsRequest{Task: "earlier"})
+	if g.leader().readBeats == 0 {
+		t.Error("a lone read had none either")
+	}
+}
+
+func TestAReadThatAnEntryConfirmsIsBouncedIfThatEndsTheService(t *testing.T) {
+	g := newGroup(t)
+	read := g.readBesideAWrite()
+	g.leader().replica.OweHold(1)
+	g.until("the read is bounced", func() bool { return read.bounced })
+}
