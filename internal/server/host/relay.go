@@ -3,8 +3,6 @@ package host
 import (
 	"fmt"
 	"iter"
-	"os"
-	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -12,7 +10,7 @@ import (
 )
 
 // relieveAfter is far longer than a call takes that does not wait.
-const relieveAfter = time.Hour
+const relieveAfter = 2 * time.Millisecond
 
 // A relay lets a loop make a system call that almost never waits, and go on if it does.
 //
@@ -27,8 +25,6 @@ type relay struct {
 
 // run returns once the loop and all its calls have.
 func (r *relay) run(loop func()) {
-	runtime.LockOSThread()
-	_ = os.WriteFile("/proc/thread-self/comm", []byte("shard"), 0)
 	r.resume, _ = iter.Pull(func(yield func(func()) bool) { // It is resumed until it ends.
 		r.yield = yield
 		defer func() {

@@ -47,8 +47,7 @@ var laneOfClass = [...]lane{
 
 const (
 	// wideAt calls make a task wide.
-	wideAt     = 4
-	inOrderFor = 100 * time.Millisecond
+	wideAt = 4
 	// quantum is the time that a namespace may use in one turn.
 	quantum = 200 * time.Microsecond
 )
@@ -136,18 +135,6 @@ func (n *namespace) next(open laneSet) (next *flow) {
 	}
 	return next
 }
-
-// earliest gives the turn of an ongoing flow to a Begin that came before it, unless that has waited for inOrderFor.
-func (n *namespace) earliest(f *flow, open laneSet, now time.Duration) *flow {
-	for l := nextStep; l <= newTask; l++ {
-		if other := n.first(l); other != nil && open.has(l) && other.since() < f.since() && now-other.since() < inOrderFor {
-			f = other
-		}
-	}
-	return f
-}
-
-func (f *flow) since() time.Duration { return f.calls.First().Place.Since }
 
 func (n *namespace) charge(l lane, cost time.Duration) {
 	n.lastCharged = max(n.charged[l], n.lastCharged)

@@ -266,10 +266,6 @@ func (q *Queue) Pull() *call.Request {
 			break
 		}
 		n, f := q.nextFlow(open)
-		turn := f.lane
-		if turn == ongoing {
-			f = n.earliest(f, open, q.scheduler.now)
-		}
 		q.warm(n, f.line)
 		r := f.calls.First()
 		q.leaveLine(f)
@@ -278,7 +274,7 @@ func (q *Queue) Pull() *call.Request {
 			q.held[f.lane]++
 			continue
 		}
-		q.pulled, q.pulledFrom, q.pulledLane = r, n, turn
+		q.pulled, q.pulledFrom, q.pulledLane = r, n, f.lane
 		q.pay(r, f.lane)
 		q.remove(n, f, r)
 		return r
