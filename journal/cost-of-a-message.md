@@ -125,7 +125,7 @@ These are of 027c190c, with default settings. They ran on the quiet machine, who
 | The fleet with no loss, one run each | Carried | p50, p99, ms | |
 | --- | --: | --- | --- |
 | 9,000 a second, on nodes of two cores | 8,600 | 12, 26 | The audit was clean. |
-| 15,000 | 13,800 | 33; 5,100 | **It failed.** The generator ran 4 s late, probably in its own collection, and 285 healthy attempts were fenced. |
+| 15,000 | 13,800 | 33; 5,100 | **It failed.** The generator ran 4 s late, in [its own collection](bugs/CP1-the-generator-stands-still-at-high-rates.md), and 285 healthy attempts were fenced. |
 | 15,000, on nodes of four cores | 7,200 | 1,076; 24,200 | The audit was clean. My script left the generator four cores, so this is probably its limit. I did not show that. |
 
 So the goal of 15,000 within 50 ms is **missed**, and the gain from four cores is **still not measured**. On the shared machine, at 12,000 with short trips, the p99s of 4 s were 56 to 175 ms.
