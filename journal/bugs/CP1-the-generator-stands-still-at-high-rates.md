@@ -13,7 +13,7 @@ These are single runs on nodes of two cores. The first two ran side by side.
 | 15,000 | 3 | 1.3 | 0 | 13,800 |
 | 26,000 | 5 | 0.9 | 0 | 13,600 |
 
-So at twice their limit the nodes shed new work, keep their rate and fence nobody. Every audit was clean.
+So at twice their limit the nodes shed new work, keep their rate and fence nobody. Every audit was clean. The rate was uneven, at 9,300 to 16,700 over 5 s, on a host that withheld 9% of its time.
 
 **Fix.** A process carries at most 6,000 effects a second. It collects as early as its room allows, and not at all if the whole run fits.
 
