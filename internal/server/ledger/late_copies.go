@@ -42,18 +42,22 @@ func (t rulebook) refuseIfLateCopy(r *v1.ClaimRequest, v *claimVerdict, wasRefus
 	return v.ruling == claimRefusedBefore
 }
 
-// precedesCancel reports whether a claim was sent before its attempt cancelled the effect that had its slot. A copy of it may have been handed that.
+// precedesCancel reports whether a claim was sent before its attempt cancelled or released the effect that had its slot. A copy of it may have
+// been handed that. A turn's call has a lower seq than those that it waits for, so its own end counts instead.
 func (t rulebook) precedesCancel(r *v1.ClaimRequest, v *claimVerdict) bool {
-	isLater := func(h highestSeq) bool { return h.seq > r.Seq }
-	if r.Seq == 0 || r.Dry != nil || t.env.Level < wire.StatedLevel || !slices.ContainsFunc(v.step.seqs, isLater) {
+	s := v.step
+	if r.Dry != nil || t.changeLog == nil || t.env.Level < wire.StatedLevel {
 		return false
 	}
-	// Any other claim may have waited for that cancel.
-	if r.Turn == nil && !r.RaisesSeq || r.Turn != nil && !t.turnsOf(v.step).hasSucceeded(r.Turn) {
+	if r.Turn != nil {
+		return t.turnsOf(s).hasBeenMade(r)
+	}
+	isLater := func(h highestSeq) bool { return h.seq > r.Seq }
+	if !r.RaisesSeq || r.Seq == 0 || !slices.ContainsFunc(s.seqs, isLater) && (len(s.claims) == 0 || s.lastSeq(t.claimOf(&s.claims[len(s.claims)-1])) <= r.Seq) {
 		return false
 	}
 	gone := t.lastGone(&v.slot)
-	return gone != nil && r.Seq < v.step.seq(gone)
+	return gone != nil && r.Seq < s.lastSeq(gone)
 }
 
 // refuseLateCopy has the caller ask anew, if it never heard the first refusal and is still waiting.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect/v2"
@@ -39,9 +40,16 @@ func (u stepTurns) EndOfClaim(call *wire.CallProgress) v1.TurnCallEnd {
 	return turns.Done
 }
 
-func (u stepTurns) hasSucceeded(ref *v1.TurnRef) bool {
-	c := u.judge().PlaceOf(u.turnAt(ref.Turn), ref.Call).Call
-	return c != nil && u.judge().EndOf(c) == turns.Done
+// hasBeenMade reports whether a claim's call has succeeded, with an effect of that slot and purpose. Its guard may have made another first.
+func (u stepTurns) hasBeenMade(r *v1.ClaimRequest) bool {
+	c := u.judge().PlaceOf(u.turnAt(r.Turn.Turn), r.Turn.Call).Call
+	if c.GetClaim() == 0 || u.judge().EndOf(c) != turns.Done {
+		return false
+	}
+	wanted := slotOf(r.Intent)
+	return slices.ContainsFunc(u.partsOf(u.claimAt(offset(c.Claim))), func(part *claim) bool {
+		return part.overlaps(&wanted) && part.purpose() == r.Terms.GetPurpose()
+	})
 }
 
 // refuseWithheld takes nil for a call that is not stored.
