@@ -72,29 +72,29 @@ func (x *call) listIfKeptLate(s *step, c *claim) {
 
 // onlyPausedAfter reports whether a claim's attempt went on to ask a question, and no run sent another of its kind before the answer came.
 // The run with that answer is no retry, since its model remembers the call.
-func (t rulebook) onlyPausedAfter(c *claim, s *step) (asked bool) {
+func (t rulebook) onlyPausedAfter(c *claim, s *step) bool {
 	if s.turns == nil {
 		return false
 	}
-	own, later := t.attemptOf(c.at), map[offset]bool{}
+	own, later, asked := t.attemptOf(c.at), map[offset]bool{}, map[uint64]bool{}
 	for at := range t.factsBeyond(c.at, false) {
 		var f fact
 		switch t.read(at, &f); {
 		case at > c.at+attemptSearchBytes:
-			return asked
+			return len(asked) > 0
 		case f.kind == factBegan && f.name == s.name:
 			later[at] = true
 		case f.kind == factGranted && later[f.attempt] && f.terms.kind == c.heldSlot().kind:
 			return false
-		case f.kind == factTurn && f.attempt == own:
-			asked = asked || t.turnsOf(s).TurnFact(uint64(at)).GetPaused() != nil
+		case f.kind == factTurn && f.attempt == own && t.turnsOf(s).TurnFact(uint64(at)).GetPaused() != nil:
+			asked[uint64(at)] = true
 		case f.kind == factTurn && later[f.attempt]:
-			if told := t.turnsOf(s).TurnFact(uint64(at)); told.GetResumed() != nil || told.GetOpened().GetQuestion() != 0 {
-				return asked
+			if told := t.turnsOf(s).TurnFact(uint64(at)); asked[told.GetResumed().GetTurn()] || asked[told.GetOpened().GetQuestion()] {
+				return true
 			}
 		}
 	}
-	return asked
+	return len(asked) > 0
 }
 
 func (x *call) listAsLeftOut(c *claim) {
