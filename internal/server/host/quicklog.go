@@ -1,6 +1,7 @@
 package host
 
 import (
+	"intentledger/internal/server/exp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,9 @@ type quickLog struct {
 func (l *quickLog) takesWrites() bool {
 	if l == nil {
 		return false
+	}
+	if exp.On('a') {
+		return true
 	}
 	until := l.restsUntil.Load()
 	return until == nil || time.Now().After(*until)
