@@ -1,7 +1,6 @@
 package host
 
 import (
-	"intentledger/internal/server/exp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,9 +38,6 @@ type quickLog struct {
 func (l *quickLog) takesWrites() bool {
 	if l == nil {
 		return false
-	}
-	if exp.On('a') {
-		return true
 	}
 	until := l.restsUntil.Load()
 	return until == nil || time.Now().After(*until)
