@@ -1,6 +1,7 @@
 package chores
 
 import (
+	"intentledger/internal/server/exp"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -90,7 +91,7 @@ func (p *pacer) throttled(now time.Duration) {
 }
 
 func (p *pacer) served(now time.Duration) {
-	if p.failures >= downAfter {
+	if p.failures >= downAfter && exp.On('p') {
 		p.wholePaceAt = now + returnDoublings*returnDoublesIn
 	}
 	p.pauses, p.failures = 0, 0

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"intentledger/internal/server/exp"
 	"time"
 
 	"intentledger/internal/server/call"
@@ -108,6 +109,14 @@ func (s *Scheduler) steerReturns(factor float64) {
 		least, most = s.fullPerS/leastPartOfFull, s.ceilingPerS
 		if s.OverloadedWithin(shedAfter) {
 			least = s.fullPerS / partInOverload
+		}
+	}
+	if factor == slowerRetries && !s.Overloaded() {
+		if exp.On('x') {
+			factor = 0.75
+		}
+		if exp.On('y') {
+			factor = 0.5
 		}
 	}
 	s.returnsPerS = max(min(s.returnsPerS*factor, most), least)
