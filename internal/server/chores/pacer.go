@@ -1,7 +1,6 @@
 package chores
 
 import (
-	"intentledger/internal/server/exp"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -91,7 +90,7 @@ func (p *pacer) throttled(now time.Duration) {
 }
 
 func (p *pacer) served(now time.Duration) {
-	if p.failures >= downAfter && exp.On('p') {
+	if p.failures >= downAfter {
 		p.wholePaceAt = now + returnDoublings*returnDoublesIn
 	}
 	p.pauses, p.failures = 0, 0

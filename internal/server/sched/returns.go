@@ -1,7 +1,6 @@
 package sched
 
 import (
-	"intentledger/internal/server/exp"
 	"time"
 
 	"intentledger/internal/server/call"
@@ -109,14 +108,6 @@ func (s *Scheduler) steerReturns(factor float64) {
 		least, most = s.fullPerS/leastPartOfFull, s.ceilingPerS
 		if s.OverloadedWithin(shedAfter) {
 			least = s.fullPerS / partInOverload
-		}
-	}
-	if factor == slowerRetries && !s.Overloaded() {
-		if exp.On('x') {
-			factor = 0.75
-		}
-		if exp.On('y') {
-			factor = 0.5
 		}
 	}
 	s.returnsPerS = max(min(s.returnsPerS*factor, most), least)
