@@ -102,12 +102,61 @@ The backlogs are small because half of the generator's retries choose their prov
 In the last run at 4,000 a node handed its leaders over twice. Each successor granted every claim that waited for it, until 32 had failed, and 6,700 more fell in doubt the first time.
 A hand-over now carries the outage along, which the simulator shows: 143 more calls without it, and under 10 with it. A leader that dies still costs one such burst.
 
+### The full drains
+
+Two runs at 4,000 had ended before their drain, with 53 and 192 strays. These two ran at de2000b6, with `after=120 drain=450`.
+
+| Effects a second | Drained | Audit | A bystander's p99: before; worst 30 s | Exit |
+| --: | --- | --- | --- | --: |
+| 2,000 | Yes | Clean | 13; 44 | 0 |
+| 4,000 | 61 s after the last new trip | Clean, of 1,315,761 effects | 23; 1,457, while the host withheld 30% of the CPU | 1 |
+
+So no stray stayed. The audit counts an effect whose claim is still in doubt as one, which is what a run that is cut short leaves.
+
+### Where the bystander's time goes
+
+These are runs of 58 s on a quiet machine, with an outage of 36 s and 200 bystander's steps a second. The first of the three was slow throughout.
+
+| Seconds | A bystander's p99, ms |
+| --- | --- |
+| Calm | 36, 13, 13 |
+| In the outage, with no collection | 48, 21, 22 |
+| In the outage, with a collection at some node | 114, 49, 38 |
+| The ten after the provider's return | 71, 30, 46 |
+| The worst of those | 126, 51, 84 |
+
+The outage itself stays within twice the calm figure. Collections and the drain do not.
+
+**Collections.** Each node makes one every 11 s. A mark takes only 25 ms of CPU, but Go spreads that over 100 ms, on a core that is [88% busy already](surge.md#a-node-of-one-core).
+
+**The drain.** Its worst second came about 5 s after the return, and reached 213 ms in runs with other settings. One probe finds the provider back, and all 2,400 checks then went out within a second.
+Their findings came back together 2 s later, and each freed an attempt that claimed again. After a provider has been down, its checks now start at a thirty-second of their pace, and double every 2 s. The last of those attempts waits about 3 s longer.
+
+The tracker's model shows that the wave has gone. In one pair of runs, the busiest second fell from 5,800 commits to 4,500. **A gain in the bystander's wait is not shown.** That pair gave 88 and 74 ms for the drain on a busy host,
+and in six runs on another machine the host withheld 14% to 25% of the CPU, which hid any difference.
+
+### On the fleet
+
+`provider_outage.py fleet=1 drain=120` ran once, with that change, and **failed**. The script gives the provider a capacity of 2,000 calls, and the fleet's slower calls need about 3,700. So its queue grew from the start, to a wait of 30 s and more.
+The first failures came back some 35 s after the outage began, and by then 70,000 attempts were live.
+
+| What followed | |
+| --- | --- |
+| Claims in doubt | 63,000 at most, and 49,000 at 70 s after the return |
+| Nodes | Short of memory, and refusing all new tasks. They fenced 37,540 healthy attempts. |
+| The bystander | A p99 of 22 s, against 46 ms. Of its 14,800 steps, 2,902 failed. |
+| The audit, with no full drain | No duplicate and no lost write. 517,535 steps were unfinished, and there were 4,847 strays. The three that the report kept were claims still in doubt. |
+| Surprises | 86 answers that the generator did not expect. The first was a CONFLICT that tells the caller to raise its seq, which is advice for an SDK and not for a program. |
+
+The generator's four cores were full too. This is the old collapse, by a way that the design leaves open ([OU1](bugs/open/OU1-slow-calls-begin-no-outage.md)). Whether it drains in time is not known.
+The next run should give `capacity=5520`, which would test the outage alone.
+
 ### A million waiting steps
 
 `go run ./bench/stalls outage` tries a million steps at a provider that fails every call, on three nodes of two cores and 768 MiB. In two runs they took 17 and 20 s, and the largest node peaked at 576 and 629 MiB.
 About 2,200 claims fell in doubt. The rest were refused and given back, and then cost only disk. The case does not drain them.
 
-A million claims *in doubt* do not fit. The case `memory`, whose calls report no failure and so begin no outage, had 178,000 taken by nodes of 800 MiB before new tasks were shed ([L201](bugs/open/L201-rechecks-fill-memory.md)).
+A million claims *in doubt* do not fit. The case `memory`, whose calls report no failure and so begin no outage, had [519,000 taken](shelved-tasks.md#claims-in-doubt) by nodes of 768 MiB before new tasks were shed ([L201](bugs/open/L201-rechecks-fill-memory.md)).
 
 ### Are the scripts as strict as before?
 
@@ -125,4 +174,4 @@ The outage's script never judged the audit or the drain, and its limit of 100 ms
 | --- | --- |
 | Each return is a Begin, a refusal and a Release | 1,500 a second beside 2,000 steps. A retry that named its provider in its Begin could be refused for a third of that. |
 | The drain goes at the rate of returns, however much the provider has to spare | Up to half of the outage's length |
-| Calls that hang, and attempts that are killed, report no failure | They begin no outage. Memory's shedding is then the defence, and its retries now thin out. That was not run. |
+| Calls that hang, and attempts that are killed, report no failure | They begin no outage. Memory's shedding is then the defence, and [on the fleet](#on-the-fleet) it refused everyone. |

@@ -136,20 +136,23 @@ Figures are new work's p99 in ms. A script's is over all 30 s of the fault, and 
 | It loses 10% | 0, 0, 0 | 27, 45, 27 | 52 | Met |
 | Its disk stalls | 0, 0, 0 on the earlier build | 17, 15, 17 then | 56, on a noisy host | Met |
 | It has 30% of a core | 0, 0, 0 on the earlier build | 50, 37, 41 then | 49 | Met |
-| Short-lived workers beside a silent node | Not run again | See [their entry](short-lived-workers.md). | Not run | Met by script, on the earlier build |
-| A provider's outage | 0, in one run | A bystander's worst 30 s: 64, against 11 before | Not run | **Missed:** the aim is twice the calm figure. |
-| The same at 4,000 effects a second | 1, 1 | 143 against 22, and 134 against 31. Both ended before the drain, so their audits had about 41,000 unfinished steps, and 53 and 192 strays, which I did not read. | | **Missed** |
-| A surge | 1, 1, 1 on a quiet host, and 1, 1, 1 on a noisy one | One second of 103, 105 or 109 on the quiet host, and about 45 in the typical one, against 20 before | Not run | **Missed** |
+| Short-lived workers beside a silent node | Not run again | See [their entry](short-lived-workers.md). | 141, against 275 before the fault. The generator was overloaded, so its exit of 0 shows nothing. | Met by script, on the earlier build |
+| A provider's outage | 0, 0 | A bystander's worst 30 s: 64 against 11 before, and 44 against 13 | **Exit 1.** It [collapsed](provider-outage.md#on-the-fleet), with a provider that was over its capacity beforehand. Its audit was not clean, and healthy attempts were fenced. | **Missed:** the aim is twice the calm figure. |
+| The same at 4,000 effects a second | 1, 1, 1 | 143 against 22, and 134 against 31, both ended before the drain with 53 and 192 strays. Then 1,457 against 23 on a starved host, which [drained and was clean](provider-outage.md#the-full-drains). | | **Missed** |
+| A surge | 1, 1, 1 on a quiet host, and 1, 1, 1, 1 on noisy ones | One second of 103, 105 or 109 on the quiet host, and about 45 in the typical one, against 20 before | Exit 1, with `times=8`. About 200 afterwards, against 55 to 180 before. The generator was overloaded. | **Missed** |
 | Disks that fill together | 0, 0, 0 | No node exited. | Not run | Met by script |
 | A reboot beside a dead node | 0, 0, 0 | All served in 1.1 s each time. | Not run | Met by script |
 | A power cut, with one node late | 0, 0, 0 | All served in 1.3, 1.8 and 1.3 s. | Not run | Met by script |
 | Those two with no witness; a disk rolled back | 1 and 1, as they must; 0 | The nodes waited. | Not run | Met, in one run each |
 
-The fleet's runs were not taken in turn on a quiet machine, so "twice the silent node's" is a loose comparison. Each of its four figures is also within twice the earlier 38.
+None of the scripts' runs is of the release's last commit. The fleet's runs were not taken in turn on a quiet machine, so "twice the silent node's" is a loose comparison. Each of its four figures is also within twice the earlier 38.
 One more run at a loss of 10% was ended in its first second, to free its cores. Five of the fleet's gave no figure: four for want of `nft`, and one whose generator left no report.
 The cases `one_disk_stalls` and `new_setting_misses_far_nodes` both held, in one run on six cores of their own.
 
-[The outage](provider-outage.md) and [the surge](surge.md) are probably limited by the same thing. Both add half as much load again to nodes of one core, whose p99 then doubles, and each collection of garbage doubles it again for a second.
+[The outage](provider-outage.md#where-the-bystanders-time-goes) and [the surge](surge.md#a-node-of-one-core) are limited by the same things. A backlog doubles the load of nodes of one core, and with it their p99. Each collection of garbage doubles that again for a second.
+
+The simulator passed 150 seeds of sick nodes and 150 of outages, and its first seed caught the planted leader that counts its own unsynced copy.
+Each fault has an alert, with a test of its rule on made-up series. No Prometheus watched these runs. In the outage's runs, the metric behind its alert rose and named the provider. The alert for shedding needs five minutes, so a surge of 15 s raises none.
 
 ## What is left
 

@@ -62,3 +62,28 @@ The backlog is also slow: it took 1,400 to 2,500 of about 9,000 spare effects a 
 | The pace sees only the ledger's delay | At 6,000 steps a second a Commit took about 3 ms at the nodes, while fresh work's p99 was 50 to 100 ms. The generator's three cores are the likely rest. |
 
 A cluster of thirty past its limit was not run.
+
+## A node of one core
+
+Such a node is 88% busy at 2,000 effects a second, and 93% at 4,500, since its rounds are as short as its time allows. So a collection or a backlog finds no slack. On the rig's disks it also writes its log on the lane's thread, which competes with the shard.
+
+Settings took turns every 3 s under a steady load, on a quiet machine. Figures are medians of six runs of a second's p50 and p99, in ms. The commit is "Try settings for nodes of one core, by turns within a run".
+
+| Setting | 2,000 a second | 4,500 a second |
+| --- | --- | --- |
+| As it is | 8.4; 15 | 16.3; 33 |
+| A: the kernel always makes the log's writes | 8.3; 15 | 16.0; 35 |
+| B: longer rounds, which free a tenth of the core | 10.7; 18 | 16.4; 33 |
+| C: the shard never gives its sockets away | 8.4; 16 | 14.0; 26 |
+| A, B and C | 10.7; 18 | 14.8; 28 |
+| A and C, with no spare processor | 8.6; 15 | 14.0; 29 |
+
+Only C gains. But after a surge of 10 s, the worst later second was 154 to 175 ms with A, B and C, against 102 to 116 without, in three runs each. More of the backlog got in, probably because calls that wait in a socket do not count as delayed. So none was kept.
+
+Those runs also correct a guess above. The pace was not near its floor: the backlog took 2,000 to 3,000 effects a second, and fresh work's p99 was about 50 ms against 15. Nearly every later second over 80 ms had a collection.
+
+I then tried a pace that backs off by a quarter or a half at each delay, in place of a tenth ("Try paces for checks and for a surge's backlog"). In the model, four fresh writes took 17 and 15 ms beside a backlog,
+but the test of fairness in a lasting overload failed, so the trial used it only outside one. On real nodes the host withheld 5% to 25% of the CPU in every run, and no difference showed. It was not kept.
+
+It would also worsen the opposite fault. On a slow host some write is always late, and the backlog gets only its floor. In two runs of the fleet, the generator's own cores were full, so its jobs stepped aside.
+They then waited for 45 s and for over 2 minutes, at nodes that used 1.3 of their 2 cores. A better signal would be how much the backlog adds to the delay, and not the delay itself.
