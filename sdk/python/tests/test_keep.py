@@ -1,6 +1,7 @@
 """In plain code, one effect answers one call of an attempt."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 from langgraph.checkpoint.memory import InMemorySaver
@@ -64,8 +65,9 @@ def test_no_refund_or_repeat_makes_a_second_call_good(client, task, hotel, secon
             attempt.finish()
 
 
-def test_a_model_that_ends_its_work_does_not_keep_its_first_call_for_its_second(task, hotel):
-    @il.protect(provider=hotel.provider, intent=lambda: MAIL, name="mail")
+@pytest.mark.parametrize("in_loop", [False, True])
+def test_a_model_that_ends_keeps_its_first_call_for_its_second_only_outside_a_loop(task, hotel, in_loop):
+    @il.protect(provider=hotel.provider, intent=il.Intent("email", "ann"), name="mail", in_loop=in_loop)
     async def mail(grant, text: str):
         return hotel.book(grant, text)
 
@@ -78,7 +80,7 @@ def test_a_model_that_ends_its_work_does_not_keep_its_first_call_for_its_second(
             await converse(ledger, work, task=task, step="notify", tools=[mail], requires=[])
 
     for _ in range(2):  # The retry is briefed on the first mail.
-        with pytest.raises(il.Unmet):
+        with pytest.raises(il.Unmet) if in_loop else nullcontext():
             asyncio.run(run())
     assert hotel.standing() == ["on it"]
 
