@@ -53,11 +53,24 @@ The check had 26 calls at first. A model tester then found TB1 and TB3 outside i
 | 4 calls, one failure, 1 part of 20 | 28 | 893,437 | 0 | 6,625 | 8 |
 | A program of 2 calls, and any retry of up to 2, with and without the book | 28 | 2,704,536 | 0 | 0 | 15 |
 
-**The finish line is no wrong run in these three scopes. Only the last has been run whole on the present rules:**
+**The finish line is no wrong run in the first three rows below, each run whole.** `.ci/sweeps exhaustive menus` runs every row, in about 440 core-minutes.
 
-    go test ./internal/server/ledger -timeout 0 -v -run ExhaustiveProgram -every.calls 4                      # about 180 core-minutes
-    go test ./internal/server/ledger -timeout 0 -v -run ExhaustiveProgram -every.calls 3 -every.failures 2    # 45
-    go test ./internal/server/ledger -timeout 0 -v -run ExhaustiveOther -every.other 2                        # 15
+| Scope | Commit | Share that ran | Runs | Wrong | Safe | Core-minutes |
+| --- | --- | --: | --: | --: | --: | --: |
+| 4 calls of `sales`, one failure | 17769be5 | A tenth | 1,787,425 | 0 | 12,740 | |
+| 3 calls of each menu, two failures | ac942c6c | Half | 4,187,438 | 0 | 78,762 | 47 |
+| Every pair of 2-call programs of each menu | ac942c6c | Half | 2,189,478 | 1, which was RX5 | 0 | 12 |
+| The same, only without the book | 38798212 | All | 2,207,460 | 0 | 0 | 11 |
+| 4 calls of `batches`, `limits` and `tokens` | ac942c6c | Half | 5,090,790 | 0 | 107,338 | 49 |
+| The other tests, at 3 calls of each menu | ac942c6c | Half | 1,735,396 | 0 | 20,780 | 17 |
+| A provider relents, at 4 calls of `plain` | ac942c6c | Half | 301,312 | 0 | 2,495 | 3 |
+| A full book, at 4 calls of each menu | ac942c6c | Half | 670,673 | 0 | 32,312 | 16 |
+
+The first tenth of those scopes, on 17769be5, had 35 wrong runs. They and later parts showed [RX3](bugs/RX3-a-call-made-anew-loses-its-slots-answers.md), [RX4](bugs/RX4-a-declined-replacement-hides-a-cancelled-room.md),
+[RX5](bugs/RX5-a-refund-hides-that-a-charge-was-replaced.md) and two more families of [RW4](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md). All were in `limits` or `tokens`. CI runs such programs alone, from `every_find_test.go`.
+
+Most had one cause: a declined call that is made anew makes the book forget the rest of its slot. The rules now name each case in which that would lose an answer.
+Forgetting only once the call has succeeded would end the family, and was not tried.
 
 With 26 calls, the other tests at 3 calls had no wrong run: 258,028 with a provider that relents, 260,640 with a rival, 412,370 with late confirmations, 224,288 with a lost sale, 145,080 with a rollback and 127,260 loops of four items.
 With 28, all 302,575 runs with a rival were repeated, and half of the others, with the same result.
@@ -101,6 +114,7 @@ One rule for all refusals was considered: give a refusal again whenever its step
 - **Half of a scope is not the scope.** Four wrong runs of the menu `limits` were all in the half that had not been run before a landing.
 - **The new menus' first judges were too strict.** A retry that looks up what stands has been told that its room has gone. A program that names the room which it replaces means to lose that room's added night.
   A rival may fill the slot that a replacement is moving to. Those allowances apply only to programs with such calls, so `sales` is judged as before.
+- **A judge took two rooms of one name for one.** `limits` has a loft at 300 and at 500, and 9 runs were said to lose the first one's added night. It now compares prices too. A second reader, a model, found it as strict for equal calls.
 
 ## Cost, and what it lacks
 
