@@ -50,6 +50,9 @@ The runs had 10 or 12 cores of a busy virtual machine. **The counts repeat withi
 
 So 30 nodes take 0.9 times the packets of 3, and 1.1 times the CPU. The goal was 1.5, and the earlier build met it too. On 100 nodes, three fifths of the CPU was what they use when idle.
 
+One more pair, on the code of edc78de1, had six cores, and so 20 effects a second for each node. An effect took 54 packets and 7.9 ms on 30 nodes, and 58 and 7.5 on ten of 3. Those ratios are 0.9 and 1.0.
+At that rate the idle cost is nearly half of the CPU on both sides, which draws the ratio towards 1.
+
 - **The control pays for something that the 30 do not.** A node with under 200 waiting streams sends each a keep-alive every 70 ms. Those and their acknowledgements are about 15 of the control's packets. Without them the ratio is 1.2.
 - **Renewals are the one cost that still grows.** A worker's 20 attempts lie at 3 leaders, or at 14. It cannot pass about 4 an effect, which is one message for each renewal.
 - **Polls and pings were innocent.** Together they were under 3% of the messages on 30 nodes.

@@ -80,6 +80,8 @@ In a sixth pair the host withheld 300 s of CPU, and the cluster of 30 was not re
 I expected 4% more CPU to go unnoticed. But a survivor is nearly full, and its wait follows the fixed cost of a round: a sync and a few packets, and about 25 µs of Raft for each partition that has a write.
 It then leads 15 in place of 6. In the profiles that cost is spread over the library's `Step` and `Ready`, the envelope and the log, with no part above 2% of the node. It would have to fall to a fifth.
 
+Those pairs were not run again after the later changes to a write's path, none of which was aimed at that cost.
+
 So the default stays, and **a cluster made with defaults on three nodes still spreads over only twelve.** Several partitions in one Raft group would make more of them free, but parting them later is a split.
 
 With `--partitions 30`, three real nodes with TLS grew to 30 under 300 effects a second, in one run. Within 30 s of the 27 starting, each node held three replicas and led one partition. All 27 were then removed again, one by one.

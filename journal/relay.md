@@ -1,7 +1,7 @@
 # A relay on the workers' machine
 
-With a relay on each of the workers' machines, one cluster of 30 carries twice what it did, and 78 to 79% of what ten of 3 do. On 300 nodes the fleet's median wait falls from 47 ms to 29.
-The goal of 80% is still missed, and workers without a relay gain nothing. [The third table](where-the-time-goes.md#the-third-table-with-relays-at-45d114e1) has the runs on 300 nodes.
+With a relay on each of the workers' machines, one cluster of 30 carries twice what it did, and [77 to 89%](#the-release-on-thirty-machines) of what ten of 3 do. On 300 nodes the fleet's median wait falls from 47 ms to 29.
+The goal of 80% held in two runs of three, and that for the p99 is missed. Workers without a relay gain nothing. [Where the time goes](where-the-time-goes.md) has the runs on 300 nodes.
 
 ## The problem
 
@@ -111,6 +111,34 @@ Both are in b70b6cb9, and were taken out again. Each row is one run, in this ord
 Do the goals hold on the release's build, three times in turn, with a step past the limit of both arrangements? We give each of the 30 machines a fourth core, so that the tunnel need not take the node's two. That was decided before those runs, and the pair above stands as the result for three cores.
 A second cluster, of 100 machines of seven cores, then runs the brief's 300 nodes on that build.
 
+### The release, on thirty machines
+
+The build is ac942c6c, with relays. The runs alternated, in steps of 10 s that offered 18, 90, 180, 300 and 420 thousand effects a second. The hosts withheld 0.2 to 1.1 cores from the median machine, and about 2 from a tenth of them.
+All six audits were clean, and no healthy attempt was fenced. The median generator's machine always had 1.7 idle cores or more, and 99% of trips began within 80 ms of their time. Three of the 120 generators' runs failed their own check of lateness.
+
+| Three runs of each | One of 30 | Ten of 3 | Ratio | The goal |
+| --- | --- | --- | --- | --- |
+| The most that was carried, thousands/s | 268; 237; 272 | 319; 307; 304 | 84%; **77%**; 89% | 80%. **Missed once.** |
+| Carried at 300 offered | 247; 234; 232 | 277; 269; 252 | | It sheds, and keeps 90%. Met: the rate did not fall at 420. |
+| p99 at 18, of the median cluster, ms | 309; 352; 635 | 166; 114; 129 | 1.9; **3.1; 4.9** | Twice. **Missed.** |
+| At 90 | 428; 659; 643 | 349; 295; 302 | 1.2; **2.2; 2.1** | |
+| At 180 | 1,679; 1,114; 3,031 | 464; 368; 680 | **3.6; 3.0; 4.5** | |
+| p99 at 90, of all ten clusters together | | 590; 375; 494 | 0.7; 1.8; 1.3 | |
+
+The ten still gained 14 to 21% in the last step, and the 30 gained 1 to 17%. So both limits may be higher, and the ratio at the limits may be lower than these.
+The last row shows why the p99 is missed below the limit: the median cluster leaves the starved machines out, and one cluster of 30 cannot. The fourth core did not raise either rate beyond the noise, on hosts that withheld more.
+
+| The fleet on 30 nodes, in one run, of which 4 are frozen for 30 s | p50, ms | p99 | The p99 over the floor's middle run; the goal is 2 |
+| --- | --- | --- | --- |
+| The floor with four writes, three times, by its median generator | 25 to 36 | 109; 103; 134 | |
+| Five calm minutes | 34 | 182 | 1.7 |
+| The last 30 s of those | 26 | 134 | 1.2 |
+| The 30 s after the loss | 44 | 190 | 1.7 |
+| The 30 s after the return | 29 | 142 | 1.3 |
+
+Every partition served again after 0.21 s, and 99% of the orphans were resolved in 8.1 s. The audit of 2.4 million effects was clean, and no healthy attempt was fenced. A noisy host raises the floor too: on quiet ones, without relays, these ratios were 2.2 to 3.9.
+In the five calm minutes, 24 of the 120 partitions changed their leader, so **the goal of 2% is missed**. All six verdicts of sickness fell on machines that had just lost 1.4 to 2.4 cores. One verdict alone moves 3.3% of the leaders.
+
 ## The overload that no node sees
 
 The first relay (74ac9f5b) ran each operation on a goroutine. On 300 nodes it carried 182,000 effects a second, where direct workers had reached 108,000. But the nodes were half idle and shed nothing: the workers' machines were full.
@@ -166,11 +194,13 @@ Sending random requests through a relay found [SC20](bugs/SC20-a-spelling-ends-t
 
 ## What is left
 
+I stopped here, since neither trial gained more than the noise, and two runs of one build differ by a seventh.
+
 | From one of 30 to ten of 3, at the limit | Distance | How we know | What might close it |
 | --- | --- | --- | --- |
-| Packets | A node of the 30 sends 6,500 a second, and one of a 3 sends 3,000. It gets a tenth less CPU. | The machines' counters | The next two rows |
-| Of those, the providers' reports | About 980 messages a second against 190, on connections that carry little else | `peer_messages_total` | Each of the 20 generators has four providers of its own, so the 30 serve 80 and each 3 serve 8. A partition with a chore asleep reports to each owner every second, and need not. |
-| Of those, answers | A node answers 20 relays and not 2, in each pass | By subtraction | A node that gathers its answers to a relay |
-| Starved machines | One to three of the 30 were sick in each run that we looked into, and their peers shed work | The logs | Moving their replicas, so that the load goes to more than two peers |
+| Packets | A node of the 30 sends 7,200 a second, and one of a 3 sends 3,000. Its tunnel takes 0.38 of a core, against 0.25, and an effect takes it 14% more CPU. | The sockets' and machines' counters, in the first pair of the release | Fewer machines to talk to. Gathering answers did not. |
+| Calls between nodes | 38,000 a second against 6,000. They cause much of the 900 further packets to peers. | `peer_messages_total`. That they are storms' reports is a guess. | The generators have 80 providers, where the brief has 4. |
+| Renewals | Six times as many, since each is divided among the leaders | `operations_total` | Longer leases |
+| Starved machines | The p99, and most of the spread between runs. A tenth of the machines lost 1.4 to 2.3 of their four cores. | Stolen time, and each node's shedding | Moving their replicas, so that the load goes to more than two peers |
 
 A relay takes 1.7 ms of CPU for each effect of the fleet, or half a core, and 0.2 ms at the limit. That is about as much as its workers take.
