@@ -1,7 +1,7 @@
 # Where the time goes at full size
 
-The brief's fleet runs on 300 nodes with clean audits. With a [relay](relay.md) on each of the workers' machines, its median wait is 1.3 times the floor's, and its p99 1.7 times.
-The nodes mostly wait, and starved machines set the p99. [The third table](#the-third-table-with-relays-at-45d114e1) is the current one.
+The brief's fleet runs on 300 nodes. With a [relay](relay.md) on each of the workers' machines, its median wait in calm is 1.0 to 1.4 times the floor's, and its p99 0.7 to 1.7 times, on noisy hosts.
+The nodes mostly wait, and starved machines set the p99. [The fourth table](#the-fourth-table-for-the-release-at-3e44b633) is the current one.
 Without relays each write takes a third hop, which set the median in the first two.
 
 ## The question for many machines
@@ -344,7 +344,52 @@ All 20 audits were clean, and no healthy attempt was fenced. Two generators ran 
 The first table's hosts were far quieter. The nodes still shed nothing, and used a third of their cores: the workers' machines were the limit. [The first relay collapsed](relay.md#the-overload-that-no-node-sees) under this load.
 Direct workers were not overloaded again. Nothing has changed for them, so their queue still stands in the network.
 
+## The fourth table, for the release, at 3e44b633
+
+The machines and the relays are as in the third. The hosts withheld 0.7 of the median machine's seven cores, and 3.2 from a tenth of them. The rack was lost at 75 s, for 150 s.
+The run carried 5,995 effects a second, with 41,091 live attempts, and no healthy attempt was fenced. A generator and its relay took half a core each, and 99% of trips began within 8 ms of their time.
+
+**Two of its 20 audits are incomplete.** My script stopped the machines that had no clients left, from 3 s after the load's end, and 10,558 tasks could then not be read. What was read showed no violation.
+So a second, shorter run followed, with the loss at 60 s for 31 s, and no early stop. Its 20 audits were clean, and it fenced no healthy attempt. The phases are the first run's.
+
+| Phase | The limit, as in the first table | Half | 90% | The last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Founding: 1,201 groups have leaders | 1.1 s | 0.6 s | 0.7 s | 0.8 s | Machines that had lost about 3 cores |
+| Workers connect | 0.1 s | 0.5 s | 0.5 s | 0.5 s | No tail |
+| Failover: 168 partitions | 0.09 s | 0.26 s | 0.42 s | **1.53 s** | The last five fell to one node, which suspected at 0.2 s and won two terms later. Its machine was not starved, and the votes were not traced. |
+| 5,047 orphaned claims | 6 s | 6.5 s | 7.5 s | 9.2 s for 99% | Not traced. Two steps were parked. |
+| Rebuild: 470 replicas, from the 120th second | Paced, to 16 s | 10 s | 17 s | 20 s | They were last in the order. |
+| Return: 458 replicas are back | Under 0.1 s | 3.8 s | 6.6 s | 29 s or more | The last five went to one machine that had lost 4.6 cores. The record ends at 30 s. |
+| Return: 180 leaders have moved | Paced | 5.7 s | 15.8 s | 29 s or more | Machines that had lost 2 cores |
+
+| New work's wait, ms: p50, p99, p99.9 | The first run | The second |
+| --- | --- | --- |
+| The floor, three times between the two, by its median generator | 25 to 31; 254 to 268 | |
+| The 30 s before the loss | 28, **182**, 313 | 39, **287**, 502 |
+| The 30 s after it | 43, **360**, 692 | 50, **344**, 700 |
+| The rebuild's 30 s | 33, 283, 541 | Not run |
+| The 30 s after the return | 36, 211, 412 | Not run |
+| Every partition served again, s | 1.49 | 0.76 |
+| 99% of the orphans were resolved, s | 9.2 | 8.2 |
+
+The p99 after the loss is 1.98 and 1.2 times that before it, for a goal of two. So the first run had no margin.
+The floor's p99 is above the ledger's calm one. The hosts' noise changes by the minute, and the floor cannot move a leader off a starved machine.
+
+| A node, of its two cores | Calm: median, 90% | After the loss | In the rebuild | After the return |
+| --- | --- | --- | --- | --- |
+| Computing, in user code | 6%, 9% | 7%, 10% | 8%, 12% | 8%, 11% |
+| In the kernel: sending, receiving, sleeping and waking | 5%, 7% | 6%, 8% | 7%, 10% | 7%, 9% |
+| Waiting for requests and for peers | 89%, 84% | 87%, 82% | 85%, 78% | 85%, 80% |
+| Meanwhile, the time that a sync is out | 19%, 55% | 19%, 60% | 18%, 51% | 25%, 61% |
+| Meanwhile, threads that wait for a core | 0.12, 0.43 | 0.14, 0.53 | 0.17, 0.53 | 0.21, 0.58 |
+| Apart: the tunnel's cores | 0.23, 0.29 | 0.24, 0.30 | 0.27, 0.34 | 0.26, 0.32 |
+| Apart: the cores that its host withheld | 0.7, 3.2 | 0.6, 3.3 | 0.5, 2.7 | 1.0, 3.2 |
+
+A typical write takes 8 ms: a round trip of 3.1 from the worker's machine, one of 2.9 to a follower, and a sync of 1.3. But 1% of the round trips took over 57 ms. An effect costs the nodes 11.7 ms of CPU.
+
 ## What is left to the floor
+
+These distances are the third table's. In the fourth, the hosts' noise hides the first two, and the failover's last partition took a second longer.
 
 | At 300 nodes, with relays | Distance | How we know | What might close it |
 | --- | --- | --- | --- |
