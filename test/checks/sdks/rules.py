@@ -4,6 +4,8 @@ The ledger's label excuses nothing: each condition is looked up in the workers' 
 import collections as co
 import math
 
+from record import BOUNDS
+
 INF = float("inf")
 Event = co.namedtuple("Event", "at kind cause step epoch token state outcome")
 REFUSALS = ("undone", "stale", "conflict", "differs", "drift", "kept", "overbudget", "notperformed")
@@ -252,9 +254,16 @@ class Trip:
         return o["err"] == "notperformed" and any(
             (g["aid"], g["req"]) == (o["aid"], o["req"])
             and self.gone[t] < g["t"] < o["t1"]
-            and g["token"] not in self.act
+            and (g["token"] not in self.act or self.strayed(g, o["t1"]))
             for g in self.events["grant"]
         )
+
+    def strayed(self, grant, told):
+        """Whether a call broke its provider's bound, landed after its caller was told no, and was undone as a stray."""
+        token = grant["token"]
+        states = {h.state for h in self.history if h.token == token}
+        is_late = self.act[token]["t"] > max(told, grant["t"] + BOUNDS.get(grant["p"], INF))
+        return is_late and token in self.gone and "STRAY" in states and "COMMITTED" not in states
 
     def handed_out_before_the_close(self, t):
         closed = min(o["t1"] for o in self.events["op"] if o["op"] == "close")
