@@ -217,6 +217,7 @@ The 133 Python cases then ran once at 96ecd543, with every `Invalid` logged, to 
 | The share that a stopped step keeps, and the judge of the gateway's load | Accepted |
 | The five scripts of `trips/tour.py` | Accepted. Two now demand refusals. Three state a purpose or a price that 0.9.0 asks for, and do not test the refusal of their old form. |
 | `wire` no longer excuses a FOUND sale from the provider's books, and `gateway` demands a cause for each effect | Stricter |
+| `sdks` takes a replacement that strayed and was undone as a cause of LOST | Accepted. It is looser by that one case, in which the old judge was wrong. Nothing unlisted or still standing is excused. |
 | `test/failures/rig.py` on the fleet | Accepted. Without `fleet=1` nothing changed. A timed step that failed at once passed for a quick one, and now fails its script. |
 | `bench/stalls memory` forgives FENCED | Refused, since a fenced claim then counted as taken. It now forgives only a repeated release. |
 | The simulator leaves a Begin's `queued_ms` out of its comparison | Accepted. It bounds that new field by the time for which the call was open. |
