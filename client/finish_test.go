@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 )
@@ -57,9 +59,16 @@ func aStepOfThousandsOfCallsIsJudgedByItsFailures(t *trip) {
 	a := t.begin(t.step("seats"))
 	_, err := a.Perform(t.ctx, seat(0, soldOut))
 	wantErr(t, err, client.ErrNotPerformed)
-	for range 2100 { // All but the first are repeats, which cost no write.
-		t.perform(a, seat(1, t.a.book))
+	t.perform(a, seat(1, t.a.book))
+	var repeats errgroup.Group // They cost no write, but each is a round trip.
+	repeats.SetLimit(20)
+	for range 2100 {
+		repeats.Go(func() error {
+			_, err := a.Perform(t.ctx, seat(1, t.a.book))
+			return err
+		})
 	}
+	must(t, repeats.Wait())
 	wantErr(t, a.Finish(t.ctx, nil), client.ErrUnmet)
 	t.perform(a, seat(0, t.a.book))
 	must(t, a.Finish(t.ctx, nil))

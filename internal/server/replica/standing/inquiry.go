@@ -189,6 +189,7 @@ func (s *Standing) vouchIfAllReported() {
 	case !s.knownVoter() || len(s.Unreported()) > 0:
 	case len(s.votersBut(s.inquiry.before)) > 0:
 		s.inquiry.nextRound()
+	case s.awaitsNewsOfLoss():
 	default:
 		s.settleLosses()
 		s.vouch(s.inquiry.topTerm)

@@ -29,6 +29,18 @@ func (s *Standing) NoteAcknowledged(index uint64) (wentBack bool) {
 // diskLoss is what a voter's latest report says of its disk.
 type diskLoss struct{ wentBack, blank bool }
 
+// lossIsNewsFor is how long a report of a loss can bring a hold. Peers are asked again five times meanwhile.
+const lossIsNewsFor = 5 * AskEvery
+
+// awaitsNewsOfLoss reports whether a hold would rest on an old report. That peer may have caught up before another lost
+// its disk, so the replica waits to hear from it again, as it would if the old report had never come.
+func (s *Standing) awaitsNewsOfLoss() bool {
+	isOld := func(id uint64) bool {
+		return id != s.self && s.inquiry.losses[id] != diskLoss{} && s.replica.Now()-s.inquiry.reportedAt[id] > lossIsNewsFor
+	}
+	return s.majorityWentBack() && slices.ContainsFunc(s.Voters(), isOld)
+}
+
 // settleLosses follows the last report of the last round. In the first, an empty replica may still have been a
 // newcomer, and have lost nothing.
 func (s *Standing) settleLosses() {

@@ -56,3 +56,21 @@ func TestADiskCountsAsOldUntilItHasCaughtUp(t *testing.T) {
 		t.Error("it still counts as old")
 	}
 }
+
+// Node 2 was empty, and may have been rebuilt since, out of this one's hearing.
+func TestAReportOfALossThatIsLongPastBringsNoHold(t *testing.T) {
+	for _, staysBlank := range []bool{false, true} {
+		o := newVoter()
+		s := o.start(Contradicted)
+		s.Receive(2, &wire.Report{Nonce: s.Nonce(), Blank: true})
+		report(s, 3, 10, founders)
+		s.Receive(2, &wire.Report{Nonce: s.Nonce(), Blank: true})
+		o.now += 2 * lossIsNewsFor
+		if report(s, 3, 10, founders) {
+			t.Fatalf("it is vouched for on an old report, and owes %v", s.OwedHolds())
+		}
+		if !s.Receive(2, &wire.Report{Nonce: s.Nonce(), Blank: staysBlank}) || (len(s.OwedHolds()) > 0) != staysBlank {
+			t.Errorf("with a peer that stays blank: %v, vouched is %v, and it owes %v", staysBlank, s.Vouched(), s.OwedHolds())
+		}
+	}
+}
