@@ -69,12 +69,14 @@ A reading of the first version found two wrong answers. Each now has a test.
 
 A tester, a model with only the manual, protected a library's API with its first file. It found that a cancel could not read its task from its own path, and that a route with no check waited 20 s for one.
 
+A second tester found four more, [TG1](bugs/TG1-a-cancel-for-another-account.md) to [TG4](bugs/TG4-a-cancel-of-a-found-call.md). Three had one cause: a check or a cancel could meet a record that was not its call's.
+
 The test with kills first struck at random times, and in one run of CI no kill met a call. A proxy now holds a call while its gateway is killed.
 
 ## Speed
 
-`bench/gateway` makes the same effects through the Go SDK and through a gateway on two cores, and checks the API's books. The [manual](../docs/gateway.md#speed) has the medians.
-No quiet machine was free, so they are from one that others loaded, and single runs differ by more than the gateway costs. The gateway's CPU time is steadier:
+`bench/gateway` makes the same effects through the Go SDK and through a gateway on two cores, and checks the API's books. The [manual](../docs/gateway.md#speed) has the medians of a quiet machine.
+The first runs were on one that others loaded, where single runs differ by more than the gateway costs. Its CPU time was steadier:
 
 | Body, and effects a second | µs an effect, first version | Decoding only the fields that the route touches |
 | --- | --- | --- |
@@ -87,7 +89,8 @@ No quiet machine was free, so they are from one that others loaded, and single r
 
 That was the only change. It cut what 256 KB of small fields add to the median from 8 ms to 2. The two versions ran an hour apart, and not in turn.
 
-The aim was under 1 ms added. That held for small bodies at 3,000 a second, with 0.4 and 0.7 ms in the two calm pairs. It did not at 300 a second, where the calm pairs added 0.9 to 1.6 ms, nor for large bodies.
+The aim was under 1 ms added. On the quiet machine that holds at 300 a second, up to 16 KB. At 3,000 a second the gateway's two cores are 60% busy, and it adds 1.0 ms, or 5.3 with 16 KB.
+256 KB of text took 6.9 ms of CPU there, against 3.5 for small fields. That load came just after the heaviest, and is not traced. In one profile of large bodies, 30% of the CPU went to page faults, 13% to checking the JSON, and 12% to decoding the ledger's answers.
 
 | What is left | Size | Evidence |
 | --- | --- | --- |
@@ -95,7 +98,7 @@ The aim was under 1 ms added. That held for small bodies at 3,000 a second, with
 | Waking idle threads | About 0.9 ms of CPU at 300 a second | The same request costs 3.5 times as much when it comes alone. That is inferred, and was not profiled. |
 | A large body is received, checked, and copied twice | About 10 µs for each KB | 256 KB against 200 bytes |
 
-Next: time it on a quiet machine, and profile the idle case. A send through `net/http` passes through two more goroutines, which a gateway could do without.
+Next: reuse the buffers of large bodies, and profile the idle case. A send through `net/http` passes through two more goroutines, which a gateway could do without.
 
 ## Faults
 

@@ -4,54 +4,52 @@
 
 ## First
 
-1. **RW7 is a wrong answer that nothing lists,** unless the known issues no longer have it.
-2. **`.ci/sweeps` has not run whole on the present rules.** That includes the exhaustive check's finish line.
-3. **The outside record must be repeated after the last fix.** [The last one](outside-check.md) is of 6032c8bf. No run had five replicas, a standby, a restore, damage or packet loss. Nobody else has read its changes to `trips/tour.py`.
-4. **No tester has tried** the relay, the fixes of TF1 to TF5 and RW4, the traces, the packages, or the console's new lists. TD1, TD4 and TD5 were tried only in Python.
-5. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores. A run with an old yes can still finish over a later question, if another run came back to that question and died.
-6. `ledger` still has `turns` and the task's storage in it, and has grown. `.ci/run` takes 26 minutes, for a goal of 20. The simulator's 16 minutes set the length of its first stage.
-7. A fresh reader restated 41 of 49 paragraphs of the rewritten pages. The other eight were reworded, and not read again. `protocol.md` did worst, with 6 of 10.
+1. **`.ci/sweeps exhaustive menus` has not run whole on the release's rules.** [Half of most scopes, and under a fifth of the largest,](exhaustive-check.md) ran on earlier commits. Those parts found RX3 to RX5, so the rest may find more. It takes about 440 core-minutes.
+2. **[OU1](bugs/open/OU1-slow-calls-begin-no-outage.md):** on the fleet, an outage of a provider that was already over its capacity filled the nodes, and fenced 37,540 healthy attempts. The run ended undrained, with 4,847 strays. The three that could be read were claims still in doubt.
+3. **No script of `test/failures` has run on the release's last commit,** and no real Prometheus has watched one. The full drains of the outage are of de2000b6.
+4. **`.ci/sweeps cases` has never passed in one run.** Two cases miss their limits of time when 32 run at once on four cores, and hold alone. `group_retried_with_other_members` hung once, untraced. The script skips the polyglot cases when a Python one fails. `release` and `timed` were not run.
+5. [The limits](../docs/limits.md#the-ledger-knows-only-what-you-tell-it) name the ways in which a step can still finish without a refused second call, and a fallback mail that can stand beside a late refund. Those have no expected failure. Nor have VC3 and VC7.
+6. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores. [The outside record](outside-check.md) has no adapters, wrong clocks, damaged files or peak load.
+7. `.ci/run` takes about 23 minutes, for a goal of 20. The simulator's 14 set the length of its first stage. [Part of the turns](task-parts.md) is still in `ledger`.
+8. A second fresh reader restated 40 of 49 paragraphs of the rewritten pages. The other nine were reworded, and not read again. `protocol.md` did worst, with 7 of 10.
 
 ## Speed, scale and failures
 
 | Subject | Where it stands | What to try first |
 | --- | --- | --- |
-| [The fleet's p99](slowest-waits.md) | 19.5 ms in calm and 28.5 after a loss, for goals of 10 and 20. That took 4.2 GiB a node, on memory that had been written once beforehand. It was not timed in turn under a limit of 2 GiB. The wait for providers rose by half, untraced. | A write's median. A Begin's answer could say how long it waited, which would save renewals. |
-| [An effect's CPU](cost-of-a-message.md) | It has not fallen. The fleet carries 8,600 effects a second within 26 ms, and collapses at 15,000. Four cores have no valid run. The batched peak is 1 to 15% under 0.8.0's in short runs, and 884c26b had shorter waits in two noisy pairs. | That page's last table. |
-| The log's asynchronous writes | They are outside the simulator, and have not run on XFS or arm64. | |
-| [Thirty nodes](relay.md) | With relays one cluster of 30 carries 79% of what ten of 3 do, for 80%, at 1.8 to 2.9 times their p99. A tenth of the leaders moved in five calm minutes, for 2%. | Providers' reports, and gathering a node's answers to a relay. |
-| The relay | Workers do not fall back on the nodes when it is down. It has no metrics, and is in neither the simulator nor CI's conformance runs. Without relays, an overload on 300 nodes is not shed. | |
+| [The fleet's p99](plain-second.md) | 13.5 ms in calm and 27.6 after a loss, for goals of 10 and 20. That takes 4.1 GiB a node, on memory that had been written once beforehand. With 2 GiB it is 54, against 0.8.0's 64. No long run was made. | Fewer writes for an effect, which needs new options in the SDKs. |
+| [An effect's CPU](cpu-regained.md) | It is level with 0.8.0's. The fleet carries 8,600 effects a second within 26 ms, and sheds from about 13,600. The batched peak is 0.79 of Valkey's. 884c26b had shorter waits in two noisy pairs, and was not run again. | That page's last table. |
+| The log's asynchronous writes | They are outside the simulator, and have met neither short writes nor arm64. | |
+| [Thirty nodes](relay.md) | With relays one cluster of 30 carries 77 to 89% of what ten of 3 do, at up to 4.9 times their p99. A fifth of the leaders moved in five calm minutes, for 2%. One failover on 300 nodes took 1.5 s, untraced. | Move the replicas of starved machines. |
+| The relay | Workers do not fall back on the nodes when it is down. It has no metrics. Without relays, an overload on 300 nodes is not shed. | |
 | Growth from 3 nodes to 30 | It needs `--partitions 30`, which costs three nodes 40% of their p99 after a loss. | Several partitions in one group. |
 | [Sick nodes, outages and surges](sick-nodes.md) | That page has each fault, by script and on the fleet. | Its last table. |
 | [The SDKs](client-speed.md) | Python makes 1,600 steps a second, for 2,500. TypeScript makes 4,200 to 4,700, for 5,000. | |
-| [The gateway](gateway.md) | It adds under 1 ms only with small bodies at a high rate, and was timed only on a busy host. It has no metrics. MCP over HTTP has no test with kills. | A quiet host. |
+| [The gateway](gateway.md) | It adds 0.3 to 0.4 ms at 300 effects a second, 1.0 at 3,000, and 2 to 6 with large bodies. It has no metrics. | Reuse the buffers of large bodies. |
 | [Buckets](buckets.md), [packages](release.md) and [traces](traces.md) | Never tried on AWS, on any program but linux/amd64, or with a real collector. The dashboard's queries ran on Prometheus, but no Grafana has loaded it. A bucket's backup is read again at each start, at 22 MB/s. | Fetch ahead. |
 | Plain effects | Wayfarer covers only `assume_done`. The other three options meet faults only in the simulator. | |
 | A pipelined Commit | Built in 21646466, and taken out. | Explain its p99 over a whole run, and have the simulator's agents use it. |
 | A lookup's `read` is not awaited | Of 120 workers that were killed just after it, one left a claim to a person, where none had. | |
 | A silent address among several of one name | By the code, it costs a new client 250 ms in TypeScript and 3 s in Python. | |
 
-Two tests of the Go client each failed once on overloaded cores, by their own sleeps: `TestADistantClientConnectsToSeveralNodesAndGreetsOne` and `TestAFreshStepDoesNotWaitBehindItsProcessesBacklog`.
-
 ## Checks of 0.9.0
 
 [The exhaustive check](exhaustive-check.md), [the record of the three SDKs](sdk-record.md) and [the second readings](second-readings.md) have their own results.
-**The exhaustive check's finish line is not met:** 4 calls with one failure, and 3 with two, have not run whole on the present rules. `.ci/sweeps exhaustive` takes about four hours of one core.
 
 | Check | Commit | Result |
 | --- | --- | --- |
-| The 133 Python cases | 784a48d1 | All hold |
-| 1,000 generated trips, seed 968286 | 784a48d1 | All hold. 53% of the faulty ones were listed or refused, and none of the mildly faulty. |
+| The 135 Python cases, and 19 polyglot ones | 8dc212d2 | All hold, but two only when run apart |
+| 2,000 generated trips | 32f09281 | All hold |
 | `test/promises` with 48 tasks at once, on one node | 4865a1e3 | No violation in 927,191 events. The million events before it found LN4 and LN5. |
-| The fleet through a rack loss | b434714c | A clean audit |
-| The expected failures of the known issues | 779eb11f | 28 of 29 fail for their stated reasons. VC9, which depends on load, passed once. |
+| The fleet through a rack loss | 3e44b633 | Three clean audits |
+| The expected failures of the known issues | de2000b6 | 24 of 25 fail for their stated reasons. VC9, which depends on load, passed once. |
 
 A tester retried about 1,100 tasks of real 0.8.0 nodes during and after a roll. Of some 500 that were judged, 42 differed from a run with no failure, unlisted.
 The 12 that were read look like 0.8.0's own faults in retries. No run on 0.8.0 alone was made, so it is not shown that the roll adds none.
 
 ## Least tested in 0.9.0
 
-- No tester has tried the default deadline, the MCP proxy's new rules beside node faults, sub-agents or streaming in Python.
+- No tester has tried the default deadline of an hour, or the example for Mastra.
 - These tests were not seen to fail first: those of the refusals of unstated money, MO1, MO2, MO3, K713, AD3, AD6, A709 and A717, and most tests of the new options, which 0.8.0 lacks.
 - The Python extras allow temporalio 1.38 and pydantic-ai 2.85, on which the adapters' own tests were not run again.
 - [The model](model.md) knows neither stated payments nor the call book.
