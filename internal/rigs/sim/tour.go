@@ -42,6 +42,8 @@ type tokenRecord struct {
 	commitLanded              bool
 	// undoFailures counts the reports of a failed cancellation that were acknowledged.
 	undoFailures int
+	// shownFailed says that one of them was answered DUPLICATE, and failedAgain that a later one was answered CANCELLING.
+	shownFailed, failedAgain bool
 	// bases has the tokens that it was granted on, and then those of each rebase that was sent.
 	bases [][]string
 	// lostSome says that it was already unfounded when its grant was heard.
@@ -179,6 +181,8 @@ func (t *tour) judgeReport(r *v1.ReportRequest, result *v1.Result) {
 		record.endedAt = t.heard
 	case r.Outcome == v1.Report_REPORT_UNDO_FAILED:
 		record.undoFailures++
+		record.failedAgain = record.failedAgain || record.shownFailed && c.State == v1.ClaimState_CLAIM_STATE_CANCELLING
+		record.shownFailed = record.shownFailed || c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE
 	}
 	if c.State == v1.ClaimState_CLAIM_STATE_CLAIMED {
 		t.count("tour: a report before the commit")
