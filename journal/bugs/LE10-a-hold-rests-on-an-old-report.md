@@ -7,4 +7,6 @@ A second later node 4 came back with an old disk. The replica counted two losses
 
 **Fix.** A hold rests only on reports of the last half second. With an older one the replica waits to hear from that peer again, as it would if that report had been lost.
 
+A second reader, a model, refused the first form. It did not count that peer as unreported, so a restored replica would have gone on waiting after the peer was removed.
+
 **Test.** `TestAReportOfALossThatIsLongPastBringsNoHold`, and that seed.

@@ -83,8 +83,14 @@ func (s *Standing) Voters() (ids []uint64) {
 	return ids
 }
 
-// Unreported lists the other voters that have not answered this round.
-func (s *Standing) Unreported() []uint64 { return s.votersBut(s.inquiry.inRound) }
+// Unreported lists the other voters that have not answered this round. At the end of the last, it lists those that must answer again.
+func (s *Standing) Unreported() []uint64 {
+	silent := s.votersBut(s.inquiry.inRound)
+	if s.vouched || len(silent) > 0 || len(s.votersBut(s.inquiry.before)) > 0 {
+		return silent
+	}
+	return s.oldLosses()
+}
 
 func (s *Standing) votersBut(ids []uint64) []uint64 {
 	return slices.DeleteFunc(s.Voters(), func(id uint64) bool { return id == s.self || slices.Contains(ids, id) })
@@ -189,7 +195,6 @@ func (s *Standing) vouchIfAllReported() {
 	case !s.knownVoter() || len(s.Unreported()) > 0:
 	case len(s.votersBut(s.inquiry.before)) > 0:
 		s.inquiry.nextRound()
-	case s.awaitsNewsOfLoss():
 	default:
 		s.settleLosses()
 		s.vouch(s.inquiry.topTerm)

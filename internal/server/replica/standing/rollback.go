@@ -32,13 +32,15 @@ type diskLoss struct{ wentBack, blank bool }
 // lossIsNewsFor is how long a report of a loss can bring a hold. Peers are asked again five times meanwhile.
 const lossIsNewsFor = 5 * AskEvery
 
-// awaitsNewsOfLoss reports whether a hold would rest on an old report. That peer may have caught up before another lost
+// oldLosses lists the peers on whose old reports a hold would rest. One may have caught up before another lost
 // its disk, so the replica waits to hear from it again, as it would if the old report had never come.
-func (s *Standing) awaitsNewsOfLoss() bool {
-	isOld := func(id uint64) bool {
-		return id != s.self && s.inquiry.losses[id] != diskLoss{} && s.replica.Now()-s.inquiry.reportedAt[id] > lossIsNewsFor
+func (s *Standing) oldLosses() []uint64 {
+	if !s.majorityWentBack() {
+		return nil
 	}
-	return s.majorityWentBack() && slices.ContainsFunc(s.Voters(), isOld)
+	return slices.DeleteFunc(s.votersBut(nil), func(id uint64) bool {
+		return s.inquiry.losses[id] == diskLoss{} || s.replica.Now()-s.inquiry.reportedAt[id] <= lossIsNewsFor
+	})
 }
 
 // settleLosses follows the last report of the last round. In the first, an empty replica may still have been a

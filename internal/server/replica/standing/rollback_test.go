@@ -69,6 +69,11 @@ func TestAReportOfALossThatIsLongPastBringsNoHold(t *testing.T) {
 		if report(s, 3, 10, founders) {
 			t.Fatalf("it is vouched for on an old report, and owes %v", s.OwedHolds())
 		}
+		o.now += goneAfter
+		report(s, 3, 10, founders)
+		if s.Stranded(func(uint64) bool { return false }) || !s.Stranded(func(id uint64) bool { return id == 2 }) {
+			t.Errorf("it should be stranded once node 2 is removed, and waits for %v", s.Unreported())
+		}
 		if !s.Receive(2, &wire.Report{Nonce: s.Nonce(), Blank: staysBlank}) || (len(s.OwedHolds()) > 0) != staysBlank {
 			t.Errorf("with a peer that stays blank: %v, vouched is %v, and it owes %v", staysBlank, s.Vouched(), s.OwedHolds())
 		}
