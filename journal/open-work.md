@@ -4,11 +4,13 @@
 
 ## First
 
+**Settle [OC5](bugs/open/OC5-complaints-of-the-last-record.md), the complaints of the last outside record,** and then repeat that record on the release's commit. After that:
+
 1. **`.ci/sweeps exhaustive menus` has not run whole on the release's rules.** [Half of most scopes, and under a fifth of the largest,](exhaustive-check.md) ran on earlier commits. Those parts found RX3 to RX5, so the rest may find more. It takes about 440 core-minutes.
 2. **[OU1](bugs/open/OU1-slow-calls-begin-no-outage.md):** on the fleet, an outage of a provider that was already over its capacity filled the nodes, and fenced 37,540 healthy attempts. The run ended undrained, with 4,847 strays. The three that could be read were claims still in doubt.
 3. **No script of `test/failures` has run on the release's last commit,** and no real Prometheus has watched one. The full drains of the outage are of de2000b6.
 4. **`.ci/sweeps cases` has never passed in one run.** Two cases miss their limits of time when 32 run at once on four cores, and hold alone. `group_retried_with_other_members` hung once, untraced. The script skips the polyglot cases when a Python one fails. `release` and `timed` were not run.
-5. [The limits](../docs/limits.md#the-ledger-knows-only-what-you-tell-it) name the ways in which a step can still finish without a refused second call, and a fallback mail that can stand beside a late refund. Those have no expected failure. Nor have VC3 and VC7.
+5. [The limits](../docs/limits.md#the-ledger-knows-only-what-you-tell-it) name the ways in which a step can still finish without a refused second call, and a fallback mail that can stand beside a late refund. Those have no expected failure. Nor have OC5, VC3 and VC7.
 6. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores. [The outside record](outside-check.md) has no adapters, wrong clocks, damaged files or peak load.
 7. `.ci/run` takes about 23 minutes, for a goal of 20. The simulator's 14 set the length of its first stage. [Part of the turns](task-parts.md) is still in `ledger`.
 8. A second fresh reader restated 40 of 49 paragraphs of the rewritten pages. The other nine were reworded, and not read again. `protocol.md` did worst, with 7 of 10.
