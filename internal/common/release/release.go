@@ -9,7 +9,7 @@ import (
 // Level numbers what this build can read of other nodes: kinds of fact, operations and fields of
 // the directory. A release that adds one raises it, and names the new level in wire.Command.Level
 // or tests ledger.Env.Level. A cluster uses a level only once every member knows it.
-const Level = 7
+const Level = 8
 
 // LowestServed is the lowest level at which a cluster serves tasks. Below it, nodes only raise the level,
 // and answer for status and membership.

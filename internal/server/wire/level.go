@@ -12,6 +12,9 @@ const UnknownLevel = math.MaxUint32
 // StatedLevel is the first with the facts, fields and rulings of 0.9.0.
 const StatedLevel = 7
 
+// EvidenceLevel is the first with the facts and fields of 0.10.0, such as a client's promise to mark a call's start.
+const EvidenceLevel = 8
+
 // Level is the part of ledger.LevelFor that the table of operations cannot say. A release adds a
 // case here for a new field that an earlier leader must not ignore, or for a command of the nodes' own.
 func (x *Command) Level() uint32 {
