@@ -51,10 +51,20 @@ func (c *directoryCopy) learn(d *wire.Directory) {
 	if rival := c.rival.Load(); rival != nil && directory.Includes(d, rival.Version) {
 		c.rival.Store(nil)
 	}
-	d = directory.Patch(old, directory.Diff(old, d)) // So that the versions kept share their memory.
+	d = directory.Patch(old, detach(directory.Diff(old, d))) // So that the versions kept share their memory.
 	c.earlier = append(c.earlier[max(len(c.earlier)+1-versionsKept, 0):], old)
 	c.publish(d) // First, since a loop that finds the version in newest tells the front door that it has it.
 	c.newest.Store(c.newest.Load().Next(d))
+}
+
+// detach copies a delta out of the frame that brought it. Each new key would otherwise keep a whole directory
+// in memory. CloneVT would not do, since it shares strings.
+func detach(delta *wire.Delta) *wire.Delta {
+	own := &wire.Delta{}
+	if err := own.UnmarshalVT(wire.Encode(delta)); err != nil {
+		panic(err)
+	}
+	return own
 }
 
 // tell puts in an envelope what a node at an earlier version lacks.
