@@ -80,6 +80,9 @@ var (
 	ErrNotPerformed = errors.New("the effect did not happen")
 	// ErrSealed is Grant.ReadToken's error once the claim has been declined. Send nothing.
 	ErrSealed = errors.New("the grant is sealed: its claim was declined, so no call may be sent")
+	// ErrUnheard accompanies the error of a call that was not made, if the ledger may have its start on record and has yet to
+	// hear that. The client goes on telling it. If this process ends first, the call may be taken for made.
+	ErrUnheard = errors.New("the ledger has yet to hear that the call was not made")
 	// ErrEnded means that the attempt has finished or was released.
 	ErrEnded = errors.New("the attempt has ended")
 	// ErrPaused means that a guard has asked a person, and the step was released. The error is a *Paused.

@@ -717,7 +717,8 @@ type IfUnknown int32
 
 const (
 	IfUnknown_IF_UNKNOWN_UNSPECIFIED IfUnknown = 0 // It waits for a person.
-	// It is assumed and COMMITTED at once, unless it has an amount, a purpose, a budget or an account, or follows an effect.
+	// It is assumed and COMMITTED at once, if a Mark or a Fail shows that its call has started. It is not if it has an amount, a
+	// purpose, a budget or an account, or follows an effect.
 	IfUnknown_IF_UNKNOWN_ASSUME_DONE IfUnknown = 1
 )
 
@@ -1233,9 +1234,10 @@ type Claim struct {
 	PayloadsLeftOut bool `protobuf:"varint,36,opt,name=payloads_left_out,json=payloadsLeftOut,proto3" json:"payloads_left_out,omitempty"`
 	Exclusive       bool `protobuf:"varint,111,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	// Nobody knows whether its call was made. It counts as made, by its provider's if_unknown. It has no receipt, and meets no need.
-	Assumed  bool  `protobuf:"varint,120,opt,name=assumed,proto3" json:"assumed,omitempty"`
-	NoCheck  bool  `protobuf:"varint,122,opt,name=no_check,json=noCheck,proto3" json:"no_check,omitempty"` // It is in doubt, and its provider's worker cannot ask, so it waits for a person. wait_ms does not wait for it.
-	Refunded int64 `protobuf:"varint,34,opt,name=refunded,proto3" json:"refunded,omitempty"`               // What amendments gave back, of it and of the effects that it replaces, while their needs stood.
+	Assumed     bool  `protobuf:"varint,120,opt,name=assumed,proto3" json:"assumed,omitempty"`
+	NeverAssume bool  `protobuf:"varint,130,opt,name=never_assume,json=neverAssume,proto3" json:"never_assume,omitempty"` // Its caller's Fail has said so.
+	NoCheck     bool  `protobuf:"varint,122,opt,name=no_check,json=noCheck,proto3" json:"no_check,omitempty"`             // It is in doubt, and its provider's worker cannot ask, so it waits for a person. wait_ms does not wait for it.
+	Refunded    int64 `protobuf:"varint,34,opt,name=refunded,proto3" json:"refunded,omitempty"`                           // What amendments gave back, of it and of the effects that it replaces, while their needs stood.
 	// Names the claim's present state and loose ends, for Finding.version. Only in GetTask,
 	// GetStanding, FindClaim and ListWaiting.
 	Version uint64 `protobuf:"varint,35,opt,name=version,proto3" json:"version,omitempty"`
@@ -1535,6 +1537,13 @@ func (x *Claim) GetExclusive() bool {
 func (x *Claim) GetAssumed() bool {
 	if x != nil {
 		return x.Assumed
+	}
+	return false
+}
+
+func (x *Claim) GetNeverAssume() bool {
+	if x != nil {
+		return x.NeverAssume
 	}
 	return false
 }
@@ -2774,7 +2783,10 @@ type ClaimRequest struct {
 	After []*Need `protobuf:"bytes,124,rep,name=after,proto3" json:"after,omitempty"`
 	// For a REFUND with a currency. If the intent's slot has never had a sale, this one is imported first, even by a dry run or a turn.
 	// If the slot has another, the claim is CONFLICT. The key needs both the rights claim and amend. From cluster level 7 on.
-	OutsideSale   *OutsideSale `protobuf:"bytes,125,opt,name=outside_sale,json=outsideSale,proto3" json:"outside_sale,omitempty"`
+	OutsideSale *OutsideSale `protobuf:"bytes,125,opt,name=outside_sale,json=outsideSale,proto3" json:"outside_sale,omitempty"`
+	// A promise: if the grant is unread and its provider needs no token, the tool starts only once a Mark with read is acknowledged.
+	// The grant then starts unread wherever nothing else could show that no call left: with if_unknown, or with no late-call bound.
+	MarksStart    bool `protobuf:"varint,130,opt,name=marks_start,json=marksStart,proto3" json:"marks_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3080,6 +3092,13 @@ func (x *ClaimRequest) GetOutsideSale() *OutsideSale {
 		return x.OutsideSale
 	}
 	return nil
+}
+
+func (x *ClaimRequest) GetMarksStart() bool {
+	if x != nil {
+		return x.MarksStart
+	}
+	return false
 }
 
 // A charge that was made outside the ledger, at the provider and in the currency of its refund.
@@ -4271,9 +4290,11 @@ type ClaimResponse struct {
 	Advice    string `protobuf:"bytes,8,opt,name=advice,proto3" json:"advice,omitempty"`       // With differs: what to tell a model.
 	Refunded  int64  `protobuf:"varint,9,opt,name=refunded,proto3" json:"refunded,omitempty"`  // With a dry run: the refunded that the claim would have.
 	Unread    bool   `protobuf:"varint,10,opt,name=unread,proto3" json:"unread,omitempty"`     // With a grant: it is marked unread, so send nothing until a Mark with read is acknowledged.
-	// With a grant: a search that misses would void it, and its provider takes calls without the token. Unless the call is
-	// sure to carry the token, have a Mark with started acknowledged before its tool runs, and send one with read as it reads the token.
+	// With a grant that is not unread: its provider takes calls without the token, and has a late-call bound or if_unknown. Have a Mark with
+	// started acknowledged before its tool runs, and send one with read as it reads the token. Under a bound, a call that is sure to carry the token needs neither.
 	Searched bool `protobuf:"varint,11,opt,name=searched,proto3" json:"searched,omitempty"`
+	// With a grant: its provider has a late-call bound, so a late call may be taken for absent. Look at the lease just before handing out the token.
+	Bounded bool `protobuf:"varint,13,opt,name=bounded,proto3" json:"bounded,omitempty"`
 	// Only in a group with reads_declined: this call had no effect in an earlier attempt, which then chose another. claim is
 	// that call's, and VOID. Treat it as declined.
 	Declined      bool `protobuf:"varint,12,opt,name=declined,proto3" json:"declined,omitempty"`
@@ -4388,6 +4409,13 @@ func (x *ClaimResponse) GetSearched() bool {
 	return false
 }
 
+func (x *ClaimResponse) GetBounded() bool {
+	if x != nil {
+		return x.Bounded
+	}
+	return false
+}
+
 func (x *ClaimResponse) GetDeclined() bool {
 	if x != nil {
 		return x.Declined
@@ -4395,7 +4423,7 @@ func (x *ClaimResponse) GetDeclined() bool {
 	return false
 }
 
-// For a provider with needs_token, where no call can leave before its token is read. Fencing voids
+// Says that a call may leave from now on: its tool reads the token, or with marks_start is about to run. Fencing voids
 // a claim that is marked unread. So if it started so, or after sending unread, hand the token out
 // only once read has been acknowledged. Read is final, and a later unread changes nothing.
 type MarkRequest struct {
@@ -4691,7 +4719,10 @@ type FailRequest struct {
 	Token    string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	Declined bool                   `protobuf:"varint,3,opt,name=declined,proto3" json:"declined,omitempty"` // No send under this token acted or can. Otherwise: in doubt.
 	// The call may have gone out without its token, so ABSENT does not void the claim.
-	TokenUnread   bool `protobuf:"varint,85,opt,name=token_unread,json=tokenUnread,proto3" json:"token_unread,omitempty"`
+	TokenUnread bool `protobuf:"varint,85,opt,name=token_unread,json=tokenUnread,proto3" json:"token_unread,omitempty"`
+	// The error is no sign that the call was made, as with a redirect or a framework's pause. If its provider has if_unknown, the claim
+	// waits for a person all the same. From cluster level 8 on.
+	NeverAssume   bool `protobuf:"varint,130,opt,name=never_assume,json=neverAssume,proto3" json:"never_assume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4750,6 +4781,13 @@ func (x *FailRequest) GetDeclined() bool {
 func (x *FailRequest) GetTokenUnread() bool {
 	if x != nil {
 		return x.TokenUnread
+	}
+	return false
+}
+
+func (x *FailRequest) GetNeverAssume() bool {
+	if x != nil {
+		return x.NeverAssume
 	}
 	return false
 }
@@ -6992,7 +7030,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x04span\x18\x03 \x01(\v2\x15.intentledger.v1.SpanR\x04span\"*\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xa7\v\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xcb\v\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x12\n" +
@@ -7036,7 +7074,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"writtenOff\x12*\n" +
 	"\x11payloads_left_out\x18$ \x01(\bR\x0fpayloadsLeftOut\x12\x1c\n" +
 	"\texclusive\x18o \x01(\bR\texclusive\x12\x18\n" +
-	"\aassumed\x18x \x01(\bR\aassumed\x12\x19\n" +
+	"\aassumed\x18x \x01(\bR\aassumed\x12\"\n" +
+	"\fnever_assume\x18\x82\x01 \x01(\bR\vneverAssume\x12\x19\n" +
 	"\bno_check\x18z \x01(\bR\anoCheck\x12\x1a\n" +
 	"\brefunded\x18\" \x01(\x03R\brefunded\x12\x18\n" +
 	"\aversion\x18# \x01(\x04R\aversion\x12\x18\n" +
@@ -7130,7 +7169,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eFinishResponse\"D\n" +
 	"\x0eReleaseRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\"\x11\n" +
-	"\x0fReleaseResponse\"\xa9\v\n" +
+	"\x0fReleaseResponse\"\xcb\v\n" +
 	"\fClaimRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\tR\aclaimId\x12/\n" +
@@ -7173,7 +7212,9 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"raises_seq\x18z \x01(\bR\traisesSeq\x12\x19\n" +
 	"\bby_model\x18{ \x01(\bR\abyModel\x12+\n" +
 	"\x05after\x18| \x03(\v2\x15.intentledger.v1.NeedR\x05after\x12?\n" +
-	"\foutside_sale\x18} \x01(\v2\x1c.intentledger.v1.OutsideSaleR\voutsideSale\"]\n" +
+	"\foutside_sale\x18} \x01(\v2\x1c.intentledger.v1.OutsideSaleR\voutsideSale\x12 \n" +
+	"\vmarks_start\x18\x82\x01 \x01(\bR\n" +
+	"marksStart\"]\n" +
 	"\vOutsideSale\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x03R\x06amount\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\fR\areceipt\x12\x1c\n" +
@@ -7260,7 +7301,7 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\fPlannedClaim\x12/\n" +
 	"\x06intent\x18\x01 \x01(\v2\x17.intentledger.v1.IntentR\x06intent\x12\x16\n" +
 	"\x06budget\x18\x02 \x01(\tR\x06budget\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xb1\x03\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"\xcb\x03\n" +
 	"\rClaimResponse\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x12,\n" +
 	"\x05claim\x18\x02 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x18\n" +
@@ -7275,7 +7316,8 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\brefunded\x18\t \x01(\x03R\brefunded\x12\x16\n" +
 	"\x06unread\x18\n" +
 	" \x01(\bR\x06unread\x12\x1a\n" +
-	"\bsearched\x18\v \x01(\bR\bsearched\x12\x1a\n" +
+	"\bsearched\x18\v \x01(\bR\bsearched\x12\x18\n" +
+	"\abounded\x18\r \x01(\bR\abounded\x12\x1a\n" +
 	"\bdeclined\x18\f \x01(\bR\bdeclined\"\xbf\x01\n" +
 	"\vMarkRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
@@ -7299,12 +7341,13 @@ const file_intentledger_v1_ledger_proto_rawDesc = "" +
 	"\a_amount\"Z\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x1a\n" +
-	"\bfinished\x18\x02 \x01(\bR\bfinished\"\x96\x01\n" +
+	"\bfinished\x18\x02 \x01(\bR\bfinished\"\xba\x01\n" +
 	"\vFailRequest\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
 	"\bdeclined\x18\x03 \x01(\bR\bdeclined\x12!\n" +
-	"\ftoken_unread\x18U \x01(\bR\vtokenUnread\"T\n" +
+	"\ftoken_unread\x18U \x01(\bR\vtokenUnread\x12\"\n" +
+	"\fnever_assume\x18\x82\x01 \x01(\bR\vneverAssume\"T\n" +
 	"\fFailResponse\x12,\n" +
 	"\x05claim\x18\x01 \x01(\v2\x16.intentledger.v1.ClaimR\x05claim\x12\x16\n" +
 	"\x06advice\x18\x02 \x01(\tR\x06advice\"\x96\x03\n" +

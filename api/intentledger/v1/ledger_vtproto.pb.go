@@ -114,6 +114,7 @@ func (m *Claim) CloneVT() *Claim {
 	r.PayloadsLeftOut = m.PayloadsLeftOut
 	r.Exclusive = m.Exclusive
 	r.Assumed = m.Assumed
+	r.NeverAssume = m.NeverAssume
 	r.NoCheck = m.NoCheck
 	r.Refunded = m.Refunded
 	r.Version = m.Version
@@ -610,6 +611,7 @@ func (m *ClaimRequest) CloneVT() *ClaimRequest {
 	r.RaisesSeq = m.RaisesSeq
 	r.ByModel = m.ByModel
 	r.OutsideSale = m.OutsideSale.CloneVT()
+	r.MarksStart = m.MarksStart
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1106,6 +1108,7 @@ func (m *ClaimResponse) CloneVT() *ClaimResponse {
 	r.Refunded = m.Refunded
 	r.Unread = m.Unread
 	r.Searched = m.Searched
+	r.Bounded = m.Bounded
 	r.Declined = m.Declined
 	if rhs := m.Needs; rhs != nil {
 		tmpContainer := make([]*Claim, len(rhs))
@@ -1235,6 +1238,7 @@ func (m *FailRequest) CloneVT() *FailRequest {
 	r.Token = m.Token
 	r.Declined = m.Declined
 	r.TokenUnread = m.TokenUnread
+	r.NeverAssume = m.NeverAssume
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2241,6 +2245,9 @@ func (this *Claim) EqualVT(that *Claim) bool {
 	if this.NoCheck != that.NoCheck {
 		return false
 	}
+	if this.NeverAssume != that.NeverAssume {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3063,6 +3070,9 @@ func (this *ClaimRequest) EqualVT(that *ClaimRequest) bool {
 	if !this.OutsideSale.EqualVT(that.OutsideSale) {
 		return false
 	}
+	if this.MarksStart != that.MarksStart {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3730,6 +3740,9 @@ func (this *ClaimResponse) EqualVT(that *ClaimResponse) bool {
 	if this.Declined != that.Declined {
 		return false
 	}
+	if this.Bounded != that.Bounded {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3885,6 +3898,9 @@ func (this *FailRequest) EqualVT(that *FailRequest) bool {
 		return false
 	}
 	if this.TokenUnread != that.TokenUnread {
+		return false
+	}
+	if this.NeverAssume != that.NeverAssume {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5233,6 +5249,18 @@ func (m *Claim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeverAssume {
+		i--
+		if m.NeverAssume {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.NoCheck {
 		i--
@@ -6800,6 +6828,18 @@ func (m *ClaimRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarksStart {
+		i--
+		if m.MarksStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.OutsideSale != nil {
 		size, err := m.OutsideSale.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8357,6 +8397,16 @@ func (m *ClaimResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Bounded {
+		i--
+		if m.Bounded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Declined {
 		i--
 		if m.Declined {
@@ -8777,6 +8827,18 @@ func (m *FailRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeverAssume {
+		i--
+		if m.NeverAssume {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.TokenUnread {
 		i--
@@ -11172,6 +11234,9 @@ func (m *Claim) SizeVT() (n int) {
 	if m.NoCheck {
 		n += 3
 	}
+	if m.NeverAssume {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11760,6 +11825,9 @@ func (m *ClaimRequest) SizeVT() (n int) {
 		l = m.OutsideSale.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MarksStart {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12246,6 +12314,9 @@ func (m *ClaimResponse) SizeVT() (n int) {
 	if m.Declined {
 		n += 2
 	}
+	if m.Bounded {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12370,6 +12441,9 @@ func (m *FailRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.TokenUnread {
+		n += 3
+	}
+	if m.NeverAssume {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -14799,6 +14873,26 @@ func (m *Claim) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoCheck = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverAssume", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverAssume = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18706,6 +18800,26 @@ func (m *ClaimRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21859,6 +21973,26 @@ func (m *ClaimResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Declined = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bounded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bounded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22687,6 +22821,26 @@ func (m *FailRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TokenUnread = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverAssume", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverAssume = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29832,6 +29986,26 @@ func (m *Claim) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NoCheck = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverAssume", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverAssume = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33811,6 +33985,26 @@ func (m *ClaimRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -37043,6 +37237,26 @@ func (m *ClaimResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Declined = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bounded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bounded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -37881,6 +38095,26 @@ func (m *FailRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TokenUnread = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverAssume", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeverAssume = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
