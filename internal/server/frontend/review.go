@@ -68,7 +68,8 @@ func (v reviewService) Import(ctx context.Context, r *v1.ImportRequest) (*v1.Imp
 		return nil, connectError(refused)
 	}
 	reply, err := v.ask(ctx, &wire.Review{Kind: &wire.Review_Import{Import: r}, TokenIsShared: other != nil})
-	if reserve := ledger.ReserveComposedName(ledger.Key{Namespace: requestOf(ctx).who.ledgerNamespace(), Name: r.Task}); reserve != nil && err == nil {
+	reserve := ledger.ReserveComposedName(ledger.Key{Namespace: requestOf(ctx).who.ledgerNamespace(), Name: r.Task})
+	if reserve != nil && err == nil && v.s.host.Directory().GetLevel() >= wire.StatedLevel { // Until then, the partition's sweep is still to come.
 		_, err = v.s.command(ctx, reserve)
 	}
 	return reply.GetImport(), err

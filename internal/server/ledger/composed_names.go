@@ -28,7 +28,10 @@ func ReserveComposedName(task Key) *wire.Command {
 }
 
 func (x *call) reserveName(otherSpelling string) *v1.Result {
-	if x.env.Level < wire.StatedLevel || x.tomb != nil {
+	if x.env.Level < wire.StatedLevel { // The sender may have heard of the rise first.
+		return x.errorf(connect.CodeUnavailable, "this partition has yet to hear that the cluster is at level %d", wire.StatedLevel)
+	}
+	if x.tomb != nil {
 		return x.done()
 	}
 	var called *claim

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger"
 	"intentledger/internal/server/wire"
@@ -129,5 +131,14 @@ func TestATwinThatCameFirstIsStoppedOrListed(t *testing.T) {
 	kept.Finding.Manual = true
 	if r.must(kept); len(r.must(&v1.GetTaskRequest{Task: composed}).GetGetTask().Open) > 0 {
 		t.Error("a person cannot settle it")
+	}
+}
+
+// The nodes hear of a rise at different moments, so a sweep may reach a leader that is still below it.
+func TestAReservationBelowItsLevelIsNotToldDone(t *testing.T) {
+	r, _ := taskNamed(t, composed, wire.StatedLevel-1)
+	outcome := r.Apply(ledger.ReserveComposedName(ledger.Key{Namespace: key.Namespace, Name: decomposed}), r.nowMs, true)
+	if outcome.Changed || outcome.Result.GetError().GetCode() != uint32(connect.CodeUnavailable) {
+		t.Errorf("it is answered %v", outcome.Result)
 	}
 }

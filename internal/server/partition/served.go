@@ -151,7 +151,7 @@ func (l *leadership) inheritService(j *judgement, records ...[]byte) {
 }
 
 func (l *leadership) logServed(j *judgement, served *wire.SeenTime) {
-	served.Version, served.SpellingsReserved = l.served.GetVersion()+1, l.served.GetSpellingsReserved() || l.spellings.done
+	served.Version, served.SpellingsReservedAt = l.served.GetVersion()+1, l.spellingsReservedAt()
 	l.servedTime, j.entry.Served = servedTime{served, true}, wire.Encode(served)
 	if l.service.countedUntil = l.host.Now(); l.service.stallsAt == 0 {
 		l.service.stallsAt = l.host.Now() + longestCommit

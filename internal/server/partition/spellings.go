@@ -9,14 +9,16 @@ import (
 )
 
 // A task from below level 7 may have a name that is not in NFC. Its NFC form hashes to another partition, and would begin a second task.
-// So each partition goes through its names once, and has those forms reserved. The record of the time served notes that, and a restore forgets it.
+// So each partition goes through its names, and has those forms reserved. The record of the time served notes that, and a restore forgets it.
+// It does so at level 7, and again at level 8: a leader of 0.9.0 may have answered that a name was reserved when it was not.
 
 // A spellingSweep is a leader's progress through the names.
 type spellingSweep struct {
-	from *wire.NamePlace
-	at   time.Duration // When the next page may be read.
-	out  int           // The page's read, and then its commands that have no answer yet.
-	done bool
+	level uint32 // The cluster's when it began.
+	from  *wire.NamePlace
+	at    time.Duration // When the next page may be read.
+	out   int           // The page's read, and then its commands that have no answer yet.
+	done  bool
 }
 
 const (
@@ -24,10 +26,21 @@ const (
 	spellingsPause   = 250 * time.Millisecond
 )
 
+// spellingsReservedAt is the level at which the last whole sweep began, or 0.
+func (l *leadership) spellingsReservedAt() uint32 {
+	if l.spellings.done {
+		return max(l.spellings.level, l.served.GetSpellingsReservedAt())
+	}
+	return l.served.GetSpellingsReservedAt()
+}
+
 func (l *leadership) sweepSpellings(now time.Duration) {
-	s := &l.spellings
-	if s.done || l.served.GetSpellingsReserved() || s.out > 0 || now < s.at || l.host.Level() < wire.StatedLevel {
+	s, level := &l.spellings, min(l.host.Level(), wire.EvidenceLevel)
+	if level < wire.StatedLevel || l.spellingsReservedAt() >= level || s.out > 0 || now < s.at {
 		return
+	}
+	if s.level < level {
+		*s = spellingSweep{level: level}
 	}
 	search := newNameSearch("", &wire.NameQuery{From: s.from, Limit: spellingsPerPage, EveryNamespace: true, OnlyUncomposed: true})
 	for task := range l.tasks.UnsavedKeys() {

@@ -25,15 +25,15 @@ const (
 
 // Which of the agreed time a node knows to have really passed, or a partition has served. It is stored, so its fields keep their numbers.
 type SeenTime struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	FromMs            int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // When the record began. No time before that counts.
-	NowMs             int64                  `protobuf:"varint,2,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
-	Gaps              []*TimeGap             `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                     // In order, and apart.
-	Steps             *ClockSteps            `protobuf:"bytes,4,opt,name=steps,proto3" json:"steps,omitempty"`                                                   // Absent until the node has compared its clock.
-	Version           uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                                              // Of a partition's record. Each that it logs has the next.
-	SpellingsReserved bool                   `protobuf:"varint,6,opt,name=spellings_reserved,json=spellingsReserved,proto3" json:"spellings_reserved,omitempty"` // Of that record too. See spellings.go in package partition.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	FromMs              int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // When the record began. No time before that counts.
+	NowMs               int64                  `protobuf:"varint,2,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	Gaps                []*TimeGap             `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`                                                             // In order, and apart.
+	Steps               *ClockSteps            `protobuf:"bytes,4,opt,name=steps,proto3" json:"steps,omitempty"`                                                           // Absent until the node has compared its clock.
+	Version             uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`                                                      // Of a partition's record. Each that it logs has the next.
+	SpellingsReservedAt uint32                 `protobuf:"varint,7,opt,name=spellings_reserved_at,json=spellingsReservedAt,proto3" json:"spellings_reserved_at,omitempty"` // Of that record too: a cluster level, or 0. See spellings.go in package partition.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SeenTime) Reset() {
@@ -101,11 +101,11 @@ func (x *SeenTime) GetVersion() uint64 {
 	return 0
 }
 
-func (x *SeenTime) GetSpellingsReserved() bool {
+func (x *SeenTime) GetSpellingsReservedAt() uint32 {
 	if x != nil {
-		return x.SpellingsReserved
+		return x.SpellingsReservedAt
 	}
-	return false
+	return 0
 }
 
 // The stretches that the agreed time has jumped over, here or at any other node. It is stored.
@@ -336,14 +336,14 @@ var File_wire_clock_proto protoreflect.FileDescriptor
 
 const file_wire_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/clock.proto\x12\x11intentledger.wire\"\xe8\x01\n" +
+	"\x10wire/clock.proto\x12\x11intentledger.wire\"\xf3\x01\n" +
 	"\bSeenTime\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x03R\x05nowMs\x12.\n" +
 	"\x04gaps\x18\x03 \x03(\v2\x1a.intentledger.wire.TimeGapR\x04gaps\x123\n" +
 	"\x05steps\x18\x04 \x01(\v2\x1d.intentledger.wire.ClockStepsR\x05steps\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\x12-\n" +
-	"\x12spellings_reserved\x18\x06 \x01(\bR\x11spellingsReserved\"{\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x122\n" +
+	"\x15spellings_reserved_at\x18\a \x01(\rR\x13spellingsReservedAtJ\x04\b\x06\x10\a\"{\n" +
 	"\n" +
 	"ClockSteps\x12\x15\n" +
 	"\x06now_ms\x18\x01 \x01(\x03R\x05nowMs\x12 \n" +

@@ -29,7 +29,7 @@ func (m *SeenTime) CloneVT() *SeenTime {
 	r.NowMs = m.NowMs
 	r.Steps = m.Steps.CloneVT()
 	r.Version = m.Version
-	r.SpellingsReserved = m.SpellingsReserved
+	r.SpellingsReservedAt = m.SpellingsReservedAt
 	if rhs := m.Gaps; rhs != nil {
 		tmpContainer := make([]*TimeGap, len(rhs))
 		for k, v := range rhs {
@@ -163,7 +163,7 @@ func (this *SeenTime) EqualVT(that *SeenTime) bool {
 	if this.Version != that.Version {
 		return false
 	}
-	if this.SpellingsReserved != that.SpellingsReserved {
+	if this.SpellingsReservedAt != that.SpellingsReservedAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -338,15 +338,10 @@ func (m *SeenTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SpellingsReserved {
+	if m.SpellingsReservedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpellingsReservedAt))
 		i--
-		if m.SpellingsReserved {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x38
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -615,8 +610,8 @@ func (m *SeenTime) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
-	if m.SpellingsReserved {
-		n += 2
+	if m.SpellingsReservedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpellingsReservedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -859,11 +854,11 @@ func (m *SeenTime) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
+		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SpellingsReserved", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SpellingsReservedAt", wireType)
 			}
-			var v int
+			m.SpellingsReservedAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -873,12 +868,11 @@ func (m *SeenTime) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.SpellingsReservedAt |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.SpellingsReserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1513,11 +1507,11 @@ func (m *SeenTime) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
+		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SpellingsReserved", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SpellingsReservedAt", wireType)
 			}
-			var v int
+			m.SpellingsReservedAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1527,12 +1521,11 @@ func (m *SeenTime) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.SpellingsReservedAt |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.SpellingsReserved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
