@@ -63,7 +63,11 @@ func listHolds(request *v1.ReleaseHoldRequest, partitions []uint32, replies []*w
 				held.YoungestHoldMs = known
 			}
 			held.Partitions, held.Holds = append(held.Partitions, hold.Partition), append(held.Holds, hold)
-			held.Unplaced = append(held.Unplaced, reply.Unplaced...)
+			for _, lines := range reply.Unplaced {
+				if !slices.ContainsFunc(held.Unplaced, lines.EqualVT) { // Every held partition is told.
+					held.Unplaced = append(held.Unplaced, lines)
+				}
+			}
 		}
 	}
 	return held, nil

@@ -84,6 +84,8 @@ func (s *Shard) route(c *Call) {
 		s.listNames(c, command.GetReview().GetNames())
 	case command.GetReview().GetAccounts() != nil:
 		s.listAccounts(c, command.GetReview().GetAccounts())
+	case command.GetReview().GetUnplaced() != nil:
+		s.noteUnplaced(c)
 	case command.GetReview().GetBacklogs() != nil:
 		s.countWaiting(c)
 	case command.GetReview().GetFind() != nil:

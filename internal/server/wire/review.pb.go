@@ -54,7 +54,7 @@ type Review struct {
 	Starts    []*PeriodStart `protobuf:"bytes,142,rep,name=starts,proto3" json:"starts,omitempty"`                        // With an upkeep of an account's settings, from level 7 on: these are to be kept there.
 	// With an upkeep, from level 7 on: a task has this name, whose NFC form is the upkeep's. If no task has that, none may have it.
 	OtherSpelling string            `protobuf:"bytes,143,opt,name=other_spelling,json=otherSpelling,proto3" json:"other_spelling,omitempty"`
-	Unplaced      *v1.UnplacedLines `protobuf:"bytes,190,opt,name=unplaced,proto3" json:"unplaced,omitempty"` // With an upkeep that names its provider, from level 7 on: this is for that partition's hold.
+	Unplaced      *v1.UnplacedLines `protobuf:"bytes,190,opt,name=unplaced,proto3" json:"unplaced,omitempty"` // With an upkeep that names its provider, from level 7 on: this is for every partition's hold.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

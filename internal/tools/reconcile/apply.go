@@ -62,7 +62,7 @@ func (c *Comparison) Apply(ctx context.Context, source string, form v1.ReceiptFo
 }
 
 func (c *Comparison) noteUnplaced(ctx context.Context, source string) error {
-	if !c.held {
+	if !c.holds.any() {
 		return nil
 	}
 	if lines := c.statement.Lines; len(lines) > 0 { // Each month's statement may have the same name.
@@ -70,7 +70,7 @@ func (c *Comparison) noteUnplaced(ctx context.Context, source string) error {
 	}
 	note := &v1.NoteUnplacedRequest{Provider: c.options.Provider, Statement: strings.ToValidUTF8(source[:min(len(source), 250)], "?")}
 	for _, f := range c.Findings {
-		if f.Verdict != LedgerOnly && !f.Fixed {
+		if f.Verdict != LedgerOnly && !f.Fixed && (f.Verdict == Bad || c.isHeld(f.Line)) {
 			note.Lines++
 		}
 	}

@@ -46,18 +46,18 @@ func ask[Request, Response any](ctx context.Context, o Options, method func(cont
 // partitionsAtOnce are read side by side.
 const partitionsAtOnce = 16
 
-// listCalls gives take each page of the provider's calls, one at a time.
-func listCalls(ctx context.Context, o Options, take func(*v1.ListCallsResponse)) error {
+// listCalls gives take each page of the provider's calls, one at a time. It returns the partitions that it has read.
+func listCalls(ctx context.Context, o Options, take func(partition uint32, page *v1.ListCallsResponse)) ([]*v1.Route, error) {
 	set, err := ask(ctx, o, o.Client.Review.ListProviders, &v1.ListProvidersRequest{})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !slices.ContainsFunc(set.Providers, func(p *v1.SetProviderRequest) bool { return p.Name == o.Provider }) {
-		return fmt.Errorf("this namespace has no provider %q; intentledger provider list shows those that it has", o.Provider)
+		return nil, fmt.Errorf("this namespace has no provider %q; intentledger provider list shows those that it has", o.Provider)
 	}
 	routes, err := ask(ctx, o, o.Client.Stream.GetRoutes, &v1.GetRoutesRequest{})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var turn sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -71,7 +71,7 @@ func listCalls(ctx context.Context, o Options, take func(*v1.ListCallsResponse))
 					return err
 				}
 				turn.Lock()
-				take(page)
+				take(route.Partition, page)
 				turn.Unlock()
 				o.Progress.Rows.Add(int64(len(page.Calls)))
 				r.Cursor = page.NextCursor
@@ -80,7 +80,7 @@ func listCalls(ctx context.Context, o Options, take func(*v1.ListCallsResponse))
 			return nil
 		})
 	}
-	return group.Wait()
+	return routes.Routes, group.Wait()
 }
 
 // A call is one of the ledger's, with the lines that are about it.

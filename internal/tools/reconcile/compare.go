@@ -47,7 +47,7 @@ type Comparison struct {
 	named     map[string]*named // By each token and id that the statement has.
 	calls     []*call           // Those, and the others that may matter.
 	forms     map[v1.ReceiptForm]bool
-	held      bool // Every partition is.
+	holds     holds
 	units     units
 
 	followUps     map[string][]*call  // By sale. One of any time may be what a line shows under another id.
@@ -69,8 +69,8 @@ type named struct {
 // Compare reads the ledger. It keeps only the calls that the statement names, or should have.
 func Compare(ctx context.Context, s *Statement, o Options) (*Comparison, error) {
 	c := newComparison(s, o)
-	c.held = true
-	if err := listCalls(ctx, o, c.takePage); err != nil {
+	var err error
+	if c.holds.routes, err = listCalls(ctx, o, c.takePage); err != nil {
 		return nil, err
 	}
 	c.judge()
@@ -131,8 +131,8 @@ func (c *Comparison) badLineWith(token, id string) int {
 // by returns nothing for an empty name.
 func (c *Comparison) by(name string) *named { return cmp.Or(c.named[name], &named{}) }
 
-func (c *Comparison) takePage(page *v1.ListCallsResponse) {
-	c.held = c.held && page.Held
+func (c *Comparison) takePage(partition uint32, page *v1.ListCallsResponse) {
+	c.holds.note(partition, page.Held)
 	for _, listed := range page.Calls {
 		c.take(listed)
 	}

@@ -30,7 +30,8 @@ func TestVerdicts(t *testing.T) {
 			o = Options{Since: time.UnixMilli(100), BarBefore: time.UnixMilli(1000)}
 		}
 		c := newComparison(s, o)
-		c.held = d.HasArg("held")
+		c.holds.routes = []*v1.Route{{Partition: 1}}
+		c.holds.note(1, d.HasArg("held"))
 		for text := range strings.Lines(calls) {
 			one := &v1.ProviderCall{}
 			if err := prototext.Unmarshal([]byte(enums.Replace(text)), one); err != nil {

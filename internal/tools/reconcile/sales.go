@@ -67,7 +67,7 @@ func (c *Comparison) fateOf(l *Line) fate {
 func (c *Comparison) canImport(l *Line) bool {
 	named := c.statement.cell(l, "task") != "" && c.statement.cell(l, "kind") != "" && l.Amount != nil
 	fate := c.fateOf(l)
-	return named && (fate == stands || fate == undone && c.held)
+	return named && (fate == stands || fate == undone && c.isHeld(l))
 }
 
 // judgeSale is for a line that opens a sale, amends one, or cancels one that the ledger lacks. sale is the one that it names, if any.
@@ -115,7 +115,7 @@ func (c *Comparison) judgeRefunded(l *Line, calls []*call) Finding {
 // mayBeOwed reports whether a held ledger may have forgotten a step's follow-up that failed, and nothing has made that anew. sale may be nil.
 func (c *Comparison) mayBeOwed(l *Line, sale *call) bool {
 	key := backup.ParseKey(c.statement.cell(l, "key"), l.purpose)
-	if !c.held || key == nil || !l.followsUp() || l.purpose == purposeCancel {
+	if !c.isHeld(l) || key == nil || !l.followsUp() || l.purpose == purposeCancel {
 		return false
 	}
 	lineRemakes := func(other *Line) bool {

@@ -74,9 +74,9 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 		return one.finding(Differs, NoFix, "the statement has it as pending, and the ledger as never made or ended")
 	case l.status == pending && one.Amount != nil && !one.hasAmount(l):
 		return one.withOtherAmount(l)
-	case l.status == pending && c.held && one.Pending && one.Sale == "" && sumReturned(givenBack) > 0:
+	case l.status == pending && c.isHeld(l) && one.Pending && one.Sale == "" && sumReturned(givenBack) > 0:
 		return one.finding(Differs, Confirm, "the ledger has it as pending, and line %d gives its money back", givenBack[0].Number)
-	case l.status == pending && c.held && one.isOpen() && one.isStatedFollowUp() && one.GetAmount() < 0: // Later calls may have passed it.
+	case l.status == pending && c.isHeld(l) && one.isOpen() && one.isStatedFollowUp() && one.GetAmount() < 0: // Later calls may have passed it.
 		return one.finding(Differs, Confirm, "the ledger has yet to hear that it is pending")
 	case l.status == pending, one.State == void, one.Ended, one.saleIsCancelled() && !leftOut && (l.status == cancelled || !l.givesBack()):
 		return match
@@ -97,7 +97,7 @@ func (c *Comparison) judgePair(l *Line, one *call) Finding {
 // failedInDoubt reports whether a held ledger has a call in doubt that has failed, and was followed by another. Only that shows that no later try had its token.
 func (c *Comparison) failedInDoubt(one *call) bool {
 	mayStand := func(l *Line) bool { return l.status != failed || l.Token != one.Token }
-	if !c.held || !one.isOpen() || len(one.lines) == 0 || slices.ContainsFunc(one.lines, mayStand) {
+	if !c.holds.mayHave(one.Task) || !one.isOpen() || len(one.lines) == 0 || slices.ContainsFunc(one.lines, mayStand) {
 		return false
 	}
 	for i := range c.statement.Lines {
@@ -221,7 +221,7 @@ func (c *Comparison) twinOf(l *Line, sale *call) *call {
 	key := *cmp.Or(backup.ParseKey(c.statement.cell(l, "key"), l.purpose), &l.ID)
 	for _, one := range c.followUps[sale.sale()] {
 		unshown := len(one.lines) == 0 && (one.wasMade() || one.isOpen()) && !c.isEarlierCall(one, l)
-		hasFailed := one.Ended || c.failedInDoubt(one) || one.Id != "" && slices.ContainsFunc(one.lines, func(own *Line) bool { return own.status == failed && own.ID == one.Id })
+		hasFailed := one.Ended || one.State == void && c.hasNewToken(l) || c.failedInDoubt(one) || one.Id != "" && slices.ContainsFunc(one.lines, func(own *Line) bool { return own.status == failed && own.ID == one.Id })
 		isAnother := one.Id != "" && l.ID != "" || c.hasNewToken(l)
 		if unshown && one.isOfSort(l) && one.hasAmount(l) || one.Purpose == l.purpose && one.Key == key && (!hasFailed || !isAnother) {
 			return one
@@ -275,7 +275,7 @@ func (c *Comparison) judgePending(l *Line, sale *call) Finding {
 	endsSale := l.purpose == purposeCancel || l.purpose == purposeRelease || sale != nil && l.cancels(sale)
 	stands := sale != nil && !sale.saleIsCancelled() || sale == nil && slices.ContainsFunc(c.by(c.statement.cell(l, "of")).lines, c.canImport)
 	switch {
-	case !c.held || slices.ContainsFunc(c.by(cmp.Or(l.ID, l.Token)).lines, endsIt):
+	case !c.isHeld(l) || slices.ContainsFunc(c.by(cmp.Or(l.ID, l.Token)).lines, endsIt):
 		return sale.finding(ProviderOnly, NoFix, notFinal)
 	case l.purpose == purposeCancel && stands:
 		return sale.finding(ProviderOnly, Cancel, notFinal+", so its sale is only listed as DISPUTED")
@@ -302,7 +302,7 @@ func (c *Comparison) judgeCancellation(l *Line, sale *call) Finding {
 		return sale.finding(Differs, NoFix, "it has failed, and the ledger has this sale as cancelled")
 	case l.status == cancelled && !sale.saleIsCancelled() && shown == nil:
 		return sale.finding(Ambiguous, NoFix, "either the sale or its cancellation was cancelled, and the ledger has the sale as standing")
-	case l.status == failed && c.held && shown == nil && sale.wasMade() && !sale.saleIsCancelled() && !sale.Ended:
+	case l.status == failed && c.isHeld(l) && shown == nil && sale.wasMade() && !sale.saleIsCancelled() && !sale.Ended:
 		return c.judgeFailedCancellation(l, sale)
 	case l.status != made:
 		return match

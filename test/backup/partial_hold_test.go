@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/tools/localcluster"
+)
+
+// partlyHeld starts six nodes, each with some partitions' only replicas, and holds those of three of them.
+// It returns a task of each held partition, and one of the others. The provider's name hashes to one that is not held.
+func partlyHeld(t *testing.T) (s *site, held []string, other string) {
+	s = newSite(t, localcluster.Options{Nodes: 6, Partitions: 6, Replicas: 1})
+	s.awaitWhole()
+	status, routes := read(t, s.api.Admin.Status, &v1.StatusRequest{}), read(t, s.api.Stream.GetRoutes, &v1.GetRoutesRequest{}).Routes
+	spared := []uint64{status.Directory.Leader, routes[v1.FindRoute(routes, "hotel")].Replicas[0]}
+	for _, member := range slices.DeleteFunc(status.Nodes, func(n *v1.NodeStatus) bool { return slices.Contains(spared, n.Member.Id) })[:3] {
+		node := s.Nodes[slices.IndexFunc(s.Nodes, func(n *localcluster.Node) bool { return n.Name == member.Member.Name })]
+		node.Argv = append(node.Argv, "--restored")
+		s.rebootOn(node, "")
+	}
+	s.awaitWhole()
+	left := read(t, s.api.Admin.ReleaseHold, &v1.ReleaseHoldRequest{}).Partitions
+	all := slices.Clone(left)
+	for _, task := range names("trip", 200) {
+		partition := routes[v1.FindRoute(routes, task)].Partition
+		if i := slices.Index(left, partition); i >= 0 {
+			held, left = append(held, task), slices.Delete(left, i, i+1)
+		} else if !slices.Contains(all, partition) {
+			other = task
+		}
+	}
+	if len(held) < 2 || other == "" {
+		t.Fatalf("the held partitions are %v", all)
+	}
+	return s, held, other
+}
+
+func TestEachLineIsJudgedByItsOwnPartitionsHold(t *testing.T) {
+	t.Parallel()
+	s, held, other := partlyHeld(t)
+	statement := "id,status,amount,currency,purpose,task,step,kind,request\n"
+	for _, task := range append(held, other) {
+		statement += fmt.Sprintf("ch_%s,pending,300,usd,charge,%[1]s,pay,payment,visa\n", task)
+	}
+	s.reconcile(statement, "--apply", "--receipts", "bare").want(1, fmt.Sprint("Put right: ", len(held), "."), "it is not final yet")
+	if left := read(t, s.api.Admin.ReleaseHold, &v1.ReleaseHoldRequest{}).Unplaced; len(left) > 0 {
+		t.Errorf("the line of a partition that forgot nothing holds the others: %v", left)
+	}
+}
+
+func TestEveryHeldPartitionKnowsOfTheLinesThatAreLeft(t *testing.T) {
+	t.Parallel()
+	s, held, _ := partlyHeld(t)
+	s.reconcile("id,amount\nch_1,300\n", "--apply").want(1)
+	listed := read(t, s.api.Admin.ReleaseHold, &v1.ReleaseHoldRequest{})
+	if len(listed.Unplaced) != 1 || len(listed.Partitions) != len(held) {
+		t.Fatalf("the holds are %v", listed)
+	}
+
+	down := s.Nodes[1+slices.IndexFunc(s.Nodes[1:], func(n *localcluster.Node) bool { return slices.Contains(n.Argv, "--restored") })]
+	must(t, down.Kill())
+	s.start("release-hold", "--accept-data-loss", "--timeout", "1m", "--stopped", down.Name).want(1, "lacks 1 lines", "--accept-unplaced")
+}
