@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"intentledger/internal/tools/apiclient"
@@ -68,13 +69,16 @@ func runBackup(ctx context.Context, args []string) error {
 		return err
 	}
 	defer folder.Close()
+	for _, damage := range folder.DamagedStates() {
+		fmt.Fprintln(os.Stderr, "Warning:", damage)
+	}
 	if f.given("keep") {
 		folder.Keep(time.Duration(keep))
 	}
 	var added int64
 	err = node.withOptions(ctx, func(o backup.Options) error {
 		o.Progress = progress
-		if err := startSigning(ctx, folder, o, signedBy()); err != nil {
+		if err := startSigning(ctx, folder, o, signedBy(folder)); err != nil {
 			return err
 		}
 		report := &copyReport{what: "backup", progress: o.Progress, began: time.Now()}

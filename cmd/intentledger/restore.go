@@ -67,14 +67,22 @@ func runRestore(ctx context.Context, args []string) error {
 		return err
 	}
 	defer folder.Close()
-	if !*unsigned {
-		if err := checkSignature(folder, signedBy()); err != nil {
-			return err
+	verify := func() error {
+		if *unsigned {
+			return nil
 		}
+		return checkSignature(folder, signedBy(folder))
 	}
-	earlier := folder.Manifest().Earlier
+	if err := verify(); err != nil {
+		return err
+	}
+	earlier := folder.States()
 	if f.given("at") {
-		if err := folder.Rewind(at); err != nil {
+		covered, err := folder.Rewind(at)
+		if err == nil && !covered {
+			err = verify()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -91,6 +99,10 @@ func runRestore(ctx context.Context, args []string) error {
 	fmt.Printf("The backup is whole: %d tasks and %s from cluster %s, as of %s.\n", total.Tasks.Load(), byteSize(total.Bytes.Load()), m.Cluster, backupTime)
 	if *onlyCheck {
 		for _, state := range earlier {
+			if err := folder.CheckState(state); err != nil {
+				fmt.Printf("Warning: its state from %s cannot be read: %v\n", clock(state.Time.UnixMilli()), err)
+				continue
+			}
 			fmt.Printf("It keeps the state of %s, for --at.\n", clock(state.Time.UnixMilli()))
 		}
 		return nil

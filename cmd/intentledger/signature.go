@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,9 +11,14 @@ import (
 )
 
 // addSignedBy returns a function for the file of the authority that must have signed a backup. That is empty without TLS.
-func addSignedBy(f flags, node *clientFlags) func() string {
-	other := f.String("signed-by", "", "`FILE` of the authority under which the backup was signed, if that is not --ca")
-	return func() string { return cmp.Or(*other, node.caFile()) }
+func addSignedBy(f flags, node *clientFlags) func(*backup.Folder) string {
+	other := f.String("signed-by", "", "`FILE` of an earlier authority, under which the backup may have been signed in place of --ca")
+	return func(folder *backup.Folder) string {
+		if own := node.caFile(); own != "" && (*other == "" || !errors.Is(folder.Verify(own), certs.ErrOtherAuthority)) {
+			return own // A backup signs its folder anew, under this one.
+		}
+		return *other
+	}
 }
 
 func startSigning(ctx context.Context, folder *backup.Folder, o backup.Options, caFile string) error {

@@ -3,6 +3,7 @@
 package backup
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"io"
@@ -274,4 +275,54 @@ func TestABucketsCredentialsComeFromAFileOrFromAServiceThatIsNamed(t *testing.T)
 	}))
 	defer role.Close()
 	s.using("AWS_ENDPOINT_URL="+b.url, "AWS_CONTAINER_CREDENTIALS_FULL_URI="+role.URL).start("restore", "--check", "--from", inBucket).want(0)
+}
+
+func TestWhatAReplacedRunLeavesInABucketGoesWithTheNextErasure(t *testing.T) {
+	b, s := newStore(t), newSite(t, localcluster.Options{Nodes: 1})
+	s = s.using(b.env()...)
+	s.mustBook("trip", 10)
+	follower := s.start("backup", "--to", inBucket, "--follow")
+	b.awaitFresh()
+	const left = "000000000009-anotherrun00.facts"
+	b.write("ledger/"+left, []byte("passport"))
+
+	s.shrink("trip")
+	b.awaitFresh()
+	until(t, "the task is erased", func() bool {
+		manifest, err := b.read("ledger/backup.json")
+		must(t, err)
+		return bytes.Count(manifest, []byte(".facts")) == bytes.Count(manifest, []byte("hides_nothing"))
+	})
+	must(t, follower.cmd.Process.Signal(syscall.SIGTERM))
+	follower.want(0)
+	if b.holds("passport") {
+		t.Error("the object stays")
+	}
+}
+
+// A second writer knows a live first one by that, even while no partition has been copied.
+func TestNoTwoManifestsInABucketAreTheSame(t *testing.T) {
+	b, s := newStore(t), newSite(t, onePartition)
+	s.mustBook("trip", 10)
+	s.loseTheLog()
+	var (
+		mu       sync.Mutex
+		versions = map[string]bool{}
+	)
+	s.using(b.behind(func(w http.ResponseWriter, r *http.Request, forward http.Handler) {
+		if r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, ".facts") {
+			_, _ = io.Copy(io.Discard, r.Body)
+			<-r.Context().Done()
+			return
+		}
+		mu.Lock()
+		versions[r.Header.Get("If-Match")] = true
+		mu.Unlock()
+		forward.ServeHTTP(w, r)
+	}).env()...).start("backup", "--to", inBucket, "--follow")
+	until(t, "the manifest has had several versions", func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return len(versions) > 6
+	})
 }

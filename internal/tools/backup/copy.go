@@ -219,7 +219,10 @@ func (c *copier) writeUnsaved() error {
 		return err
 	}
 	addTasks := func(m *Manifest) {
-		m.Files, m.Partitions, m.Level = append(m.Files, unsaved.files...), partitions, catalog.level
+		m.Files, m.Partitions, m.Level = append(m.Files, unsaved.files...), partitions, max(m.Level, catalog.level)
+		for _, p := range partitions { // A log may show a rise before the catalog does.
+			m.Level = max(m.Level, p.level)
+		}
 	}
 	// Operators watch the time, so it must stand still in a folder that cannot be restored. And the catalog
 	// of a cluster that has lost writes must not replace the last one.

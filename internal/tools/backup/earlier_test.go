@@ -32,7 +32,8 @@ func TestAFolderKeepsThirtyStatesAndOnlyTheirFiles(t *testing.T) {
 
 	f, err = Open(f.path(""))
 	must(t, err)
-	must(t, f.Rewind(began.Add(10*day+time.Hour)))
+	_, err = f.Rewind(began.Add(10*day + time.Hour))
+	must(t, err)
 	if f.Close(); len(histories(t, f)) != 21 {
 		t.Errorf("the state of the tenth day has %d tasks", len(histories(t, f)))
 	}

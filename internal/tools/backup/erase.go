@@ -34,6 +34,11 @@ func (f *Folder) erase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	sizes, err := f.store.list()
+	if err != nil {
+		return err
+	}
+	f.noteOtherRuns(sizes)
 	var erased []File
 	for i, file := range files {
 		kept := []File{file}

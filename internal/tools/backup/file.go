@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"intentledger/internal/common/release"
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/ledger/taskstore"
 )
@@ -88,7 +87,6 @@ func (w *fileWriter) writeBlock() error {
 	if len(w.block.Changes) == 0 {
 		return nil
 	}
-	w.block.Level = release.Level
 	block := w.block.Encode()
 	w.index = append(w.index, blockEntry{hashOf(w.block.Changes[0].Task), uint64(len(block)), xxhash.Sum64(block)})
 	w.digests.add(w.signer.digest(block))

@@ -15,22 +15,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/common/dirlock"
 	"intentledger/internal/common/durable"
+	"intentledger/internal/common/release"
 	"intentledger/internal/tools/bucket"
 )
 
@@ -50,14 +48,15 @@ type Folder struct {
 	store      store
 	lastNumber atomic.Uint64
 	signer     *signer // Nil unless what it writes is signed.
-	keep       time.Duration
 
 	// mu is held while the manifest is replaced, and while files that it lists are opened. An open
 	// file stays readable after a merge has removed it.
 	mu sync.Mutex
 	// manifest is read without the lock, so that a backup whose disk hangs can still say how far behind it is.
-	manifest   atomic.Pointer[Manifest]
-	stateNeeds map[string]map[string]bool // The files of each earlier state, by the name of its own.
+	manifest  atomic.Pointer[Manifest]
+	states    states
+	leftovers leftovers
+	writes    int64 // Of the manifest, to a bucket.
 }
 
 // Open opens a finished backup in a local folder for reading.
@@ -92,7 +91,7 @@ func CreateIn(ctx context.Context, b *bucket.Bucket) (*Folder, error) {
 }
 
 func open(s store, prepare func(*Folder) error) (*Folder, error) {
-	f := &Folder{store: s, stateNeeds: map[string]map[string]bool{}}
+	f := &Folder{store: s, states: states{needs: map[string]map[string]bool{}, damaged: map[string]error{}}}
 	f.manifest.Store(&Manifest{})
 	if err := prepare(f); err != nil {
 		f.Close()
@@ -108,7 +107,14 @@ func (f *Folder) prepareToRead() error {
 	if f.Manifest().Time.IsZero() {
 		return errors.New("its first backup never finished, so it holds only part of a cluster")
 	}
-	return nil
+	if !f.Manifest().isState() {
+		return nil
+	}
+	found, err := f.store.list()
+	if err != nil {
+		return err
+	}
+	return f.findUnlistedStates(found)
 }
 
 // prepareToWrite lists the files before it reads the manifest, so none of them is a later writer's.
@@ -131,7 +137,10 @@ func (f *Folder) prepareToWrite() error {
 	if err := f.readStates(); err != nil {
 		return err
 	}
-	return f.removeUnlisted(slices.Collect(maps.Keys(found)))
+	if err := f.findUnlistedStates(found); err != nil {
+		return err
+	}
+	return f.clearAway(found)
 }
 
 // Close unlocks the folder.
@@ -154,28 +163,6 @@ func (f *Folder) readManifest() error {
 	m, err := parseManifest(data)
 	f.manifest.Store(&m)
 	return err
-}
-
-// removeUnlisted clears away what an interrupted backup left, and finds the last number in use.
-func (f *Folder) removeUnlisted(names []string) error {
-	needed := f.needed(f.Manifest())
-	for name := range needed {
-		if parts := numberedName.FindStringSubmatch(name); parts != nil {
-			n, _ := strconv.ParseUint(parts[1], 10, 64) // Twelve digits always fit.
-			f.lastNumber.Store(max(f.lastNumber.Load(), n))
-		}
-	}
-	return f.store.remove(slices.DeleteFunc(names, func(name string) bool { return needed[name] || !numberedName.MatchString(name) })...)
-}
-
-func (f *Folder) removeAllUnlisted() error {
-	found, err := f.store.list()
-	return errors.Join(err, f.removeUnlisted(slices.Collect(maps.Keys(found))))
-}
-
-// discard removes files that no manifest has listed. What it fails to remove, the next backup does.
-func (f *Folder) discard(files []File) {
-	_ = f.store.remove(slices.Collect(maps.Keys(Manifest{Files: files}.names()))...)
 }
 
 func (m Manifest) names() map[string]bool {
@@ -205,10 +192,15 @@ func (f *Folder) update(edit func(*Manifest)) error {
 func (f *Folder) writeEdited(edit func(*Manifest)) (unneeded []string, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	before, next := f.Manifest(), f.Manifest().clone()
+	before := f.withStates()
+	next := before.clone()
 	edit(&next)
-	next.Run = f.store.run()
-	if !next.Time.Equal(before.Time) {
+	if next.Run, next.Writes = f.store.run(), nil; next.Run != "" {
+		f.writes++
+		next.Writes = []int64{f.writes}
+	}
+	timeMoved := !next.Time.Equal(before.Time)
+	if timeMoved {
 		if err := f.keepStates(&next); err != nil {
 			return nil, err
 		}
@@ -223,8 +215,9 @@ func (f *Folder) writeEdited(edit func(*Manifest)) (unneeded []string, err error
 	f.manifest.Store(&next)
 	needed := f.needed(next)
 	unneeded = slices.DeleteFunc(slices.Collect(maps.Keys(f.needed(before))), func(name string) bool { return needed[name] })
-	maps.DeleteFunc(f.stateNeeds, func(name string, _ map[string]bool) bool { return !needed[name] })
-	return unneeded, nil
+	maps.DeleteFunc(f.states.needs, func(name string, _ map[string]bool) bool { return !needed[name] })
+	f.states.unlisted, f.states.damaged = nil, nil
+	return append(unneeded, f.leftovers.take(needed, timeMoved)...), nil
 }
 
 // seal signs a manifest, and encodes it.
@@ -252,7 +245,9 @@ func (f *Folder) newFile(tasks Range) (*fileWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &fileWriter{file: file, signer: f.signer, contents: &contentsWriter{}, listed: File{Name: name, Range: tasks, HidesNothing: true}}, nil
+	w := &fileWriter{file: file, signer: f.signer, contents: &contentsWriter{}, listed: File{Name: name, Range: tasks, HidesNothing: true}}
+	w.block.Level = max(f.Manifest().Level, release.FirstLevel) // So that the cluster's own release can read it. The manifest may say more later.
+	return w, nil
 }
 
 // writeSorted sorts changes, and writes them to a new file if there are any.
@@ -291,12 +286,7 @@ func (f *Folder) writeWhole(kind string, data []byte) (File, error) {
 }
 
 func (f *Folder) readWhole(listed File) ([]byte, error) {
-	file, err := f.store.open(listed)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.NewSectionReader(file, 0, listed.Size))
+	data, err := f.readAll(listed)
 	if err != nil {
 		return nil, err
 	}

@@ -211,7 +211,7 @@ func TestNothingIsRemovedUntilTheManifestsNameIsSynced(t *testing.T) {
 	must(t, err)
 	defer w.discard()
 	f.Close() // Its sync now fails.
-	err = f.removeUnlisted([]string{w.listed.Name})
+	err = f.removeAllUnlisted()
 	if _, gone := os.Stat(f.path(w.listed.Name)); err == nil || gone != nil {
 		t.Fatalf("the removal: %v; the file: %v", err, gone)
 	}
@@ -228,4 +228,17 @@ func TestTheManifestCanBeReadWhileTheNextOneHangs(t *testing.T) {
 			t.Error("it waits for the update")
 		}
 	}))
+}
+
+// Until the level has risen, the operator may go back to the last release, which must read the backup.
+func TestAFileIsOfItsClustersLevel(t *testing.T) {
+	f := newFolder(t)
+	must(t, f.update(func(m *Manifest) { m.Level = release.Level - 1 }))
+	task, _ := begun("trip", "hotel")
+	addFile(t, f, task)
+	data, err := os.ReadFile(f.path(f.Manifest().Files[0].Name))
+	must(t, err)
+	if level := facts.LevelOf(data); level != release.Level-1 {
+		t.Errorf("its first block is of level %d", level)
+	}
 }

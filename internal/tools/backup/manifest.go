@@ -42,8 +42,9 @@ type Manifest struct {
 	// Earlier are the states that are kept for KeepMs, the oldest first.
 	Earlier []State `json:"earlier,omitempty"`
 	KeepMs  int64   `json:"keep_ms,omitempty"`
-	// Checked is unused. 0.7.0 wrote it, so it counts towards the checksum.
-	Checked  []int64 `json:"checked,omitempty"`
+	// Writes has one number in a bucket, where it makes each of a run's manifests differ from the last. Earlier releases
+	// accept only the fields that they know, so it has the name and form of one that 0.7.0 used.
+	Writes   []int64 `json:"checked,omitempty"`
 	Checksum number  `json:"checksum"` // XXH64 of this file with 0 in its place.
 }
 

@@ -45,6 +45,7 @@ func (p *patrol) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.noteOtherRuns(sizes)
 	for _, listed := range files {
 		size, found := sizes[listed.Name]
 		if !found {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -113,7 +114,7 @@ func (s *bucketStore) remove(names ...string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, name := range names {
-		s.dropped[name] = time.Now()
+		s.dropped[name] = cmp.Or(s.dropped[name], time.Now())
 	}
 	return nil
 }

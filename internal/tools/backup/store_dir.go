@@ -85,7 +85,7 @@ func (s dirStore) remove(names ...string) error {
 		return err
 	}
 	for _, name := range names {
-		err = errors.Join(err, os.Remove(s.path(name)))
+		err = errors.Join(err, os.RemoveAll(s.path(name))) // It may be gone.
 	}
 	return err
 }

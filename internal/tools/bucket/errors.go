@@ -16,21 +16,24 @@ import (
 // ErrChanged means that an object is no longer the version that was to be replaced.
 var ErrChanged = errors.New("someone else has written it")
 
-// attemptTime bounds one request, whose body is at most a few parts' size.
+// attemptTime is how long a request may stand still.
 const attemptTime = time.Minute
 
 // retry repeats a request until it succeeds, is refused, or has failed for too long.
 func (b *Bucket) retry(ctx context.Context, what string, request func(context.Context) error) error {
-	began := time.Now()
+	var failingSince time.Time
 	for pause := 100 * time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
-		attempt, cancel := context.WithTimeout(ctx, cmp.Or(b.Timeout, attemptTime))
+		limit := cmp.Or(b.Timeout, attemptTime)
+		attempt, cancel := untilStalled(ctx, limit)
 		err := request(attempt)
+		stall := context.Cause(attempt)
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
-		passing := isPassing(err)
-		if err = b.explain(what, err); !passing || b.Timeout > 0 && time.Since(began) > b.Timeout {
+		failingSince = cmp.Or(failingSince, time.Now())
+		passing, err := isPassing(cmp.Or(stall, err)), b.explain(what, cmp.Or(stall, err))
+		if !passing || b.Timeout > 0 && (stall != nil || time.Since(failingSince) > b.Timeout) {
 			return err
 		}
 		if b.Trouble != nil {
@@ -50,8 +53,8 @@ func isPassing(err error) bool {
 		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 		return !untrusted && !errors.Is(err, http.ErrSchemeMismatch)
 	}
-	switch refusal.Code {
-	case "RequestTimeout", "ConditionalRequestConflict", "BadDigest", "IncompleteBody":
+	switch refusal.Code { // An error may come in an answer of 200, or for one key of many, and then has only this code.
+	case "InternalError", "ServiceUnavailable", "SlowDown", "OperationAborted", "RequestTimeout", "ConditionalRequestConflict", "BadDigest", "IncompleteBody":
 		return true
 	}
 	status := refusal.StatusCode

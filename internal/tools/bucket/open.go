@@ -60,7 +60,13 @@ func Open(place string, patience Patience) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := minio.NewCore(server.Host, &minio.Options{Creds: keys, Secure: server.Scheme == "https", Region: cmp.Or(region, "us-east-1"), MaxRetries: 1})
+	options := &minio.Options{Creds: keys, Secure: server.Scheme == "https", Region: cmp.Or(region, "us-east-1"), MaxRetries: 1}
+	transport, err := minio.DefaultTransport(options.Secure)
+	if err != nil {
+		return nil, err
+	}
+	options.Transport = watchedTransport{transport}
+	client, err := minio.NewCore(server.Host, options)
 	if err != nil {
 		return nil, err
 	}
