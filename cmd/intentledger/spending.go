@@ -135,7 +135,7 @@ func printSpent(pages func(take func(*v1.ListSpendingResponse)) error, asCSV boo
 	err := pages(func(page *v1.ListSpendingResponse) {
 		for _, e := range page.Entries {
 			purpose := strings.ToLower(either(e.Purpose == 0, "opening", word(e.Purpose, "PURPOSE_")))
-			out.row(time.UnixMilli(e.AtMs), e.Task, cmp.Or(e.Part, e.Token), e.Provider, e.IntentKind, purpose, e.Currency, e.Paid, e.Held, e.Refunded, e.Actor)
+			out.row(time.UnixMilli(cmp.Or(e.MadeAtMs, e.AtMs)), e.Task, cmp.Or(e.Part, e.Token), e.Provider, e.IntentKind, purpose, e.Currency, e.Paid, e.Held, e.Refunded, e.Actor)
 		}
 	})
 	return errors.Join(out.flush(), err)

@@ -483,6 +483,7 @@ type FeedEvent struct {
 	Key           string       `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
 	Part          string       `protobuf:"bytes,21,opt,name=part,proto3" json:"part,omitempty"` // Its token.
 	Sale          string       `protobuf:"bytes,22,opt,name=sale,proto3" json:"sale,omitempty"`
+	MadeAtMs      int64        `protobuf:"varint,26,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"`
 	Accounts      []string     `protobuf:"bytes,110,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	KeyId         uint32       `protobuf:"fixed32,15,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"` // These two are as in an Event.
 	Actor         string       `protobuf:"bytes,23,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -676,6 +677,13 @@ func (x *FeedEvent) GetSale() string {
 	return ""
 }
 
+func (x *FeedEvent) GetMadeAtMs() int64 {
+	if x != nil {
+		return x.MadeAtMs
+	}
+	return 0
+}
+
 func (x *FeedEvent) GetAccounts() []string {
 	if x != nil {
 		return x.Accounts
@@ -731,7 +739,7 @@ const file_intentledger_v1_feed_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x1a.intentledger.v1.FeedEventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x1c\n" +
-	"\tunreached\x18\x04 \x03(\rR\tunreached\"\xd8\x06\n" +
+	"\tunreached\x18\x04 \x03(\rR\tunreached\"\xf6\x06\n" +
 	"\tFeedEvent\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.intentledger.v1.FeedKindR\x04kind\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\tR\x04task\x12\x0e\n" +
@@ -758,7 +766,9 @@ const file_intentledger_v1_feed_proto_rawDesc = "" +
 	"\x06source\x18\x0e \x01(\x0e2\x17.intentledger.v1.SourceR\x06source\x12\x10\n" +
 	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
 	"\x04part\x18\x15 \x01(\tR\x04part\x12\x12\n" +
-	"\x04sale\x18\x16 \x01(\tR\x04sale\x12\x1a\n" +
+	"\x04sale\x18\x16 \x01(\tR\x04sale\x12\x1c\n" +
+	"\n" +
+	"made_at_ms\x18\x1a \x01(\x03R\bmadeAtMs\x12\x1a\n" +
 	"\baccounts\x18n \x03(\tR\baccounts\x12\x15\n" +
 	"\x06key_id\x18\x0f \x01(\aR\x05keyId\x12\x14\n" +
 	"\x05actor\x18\x17 \x01(\tR\x05actor\x125\n" +

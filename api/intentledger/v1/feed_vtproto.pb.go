@@ -147,6 +147,7 @@ func (m *FeedEvent) CloneVT() *FeedEvent {
 	r.Key = m.Key
 	r.Part = m.Part
 	r.Sale = m.Sale
+	r.MadeAtMs = m.MadeAtMs
 	r.KeyId = m.KeyId
 	r.Actor = m.Actor
 	r.Reason = m.Reason
@@ -387,6 +388,9 @@ func (this *FeedEvent) EqualVT(that *FeedEvent) bool {
 		return false
 	}
 	if this.Prevention != that.Prevention {
+		return false
+	}
+	if this.MadeAtMs != that.MadeAtMs {
 		return false
 	}
 	if len(this.Accounts) != len(that.Accounts) {
@@ -708,6 +712,13 @@ func (m *FeedEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.MadeAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MadeAtMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Prevention != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Prevention))
@@ -1083,6 +1094,9 @@ func (m *FeedEvent) SizeVT() (n int) {
 	}
 	if m.Prevention != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Prevention))
+	}
+	if m.MadeAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MadeAtMs))
 	}
 	if len(m.Accounts) > 0 {
 		for _, s := range m.Accounts {
@@ -2327,6 +2341,25 @@ func (m *FeedEvent) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Prevention |= Prevention(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeAtMs", wireType)
+			}
+			m.MadeAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MadeAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3698,6 +3731,25 @@ func (m *FeedEvent) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Prevention |= Prevention(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeAtMs", wireType)
+			}
+			m.MadeAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MadeAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -384,9 +384,10 @@ func (x *Part) GetFailedCancels() uint32 {
 // One move of money. It never changes: a correction is another entry.
 type Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                 // Its place in the task's order. It rises, with gaps.
-	AtMs     int64                  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"` // Unix time.
-	Token    string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`            // The part that moved it.
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                // Its place in the task's order. It rises, with gaps.
+	AtMs     int64                  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                // Unix time.
+	MadeAtMs int64                  `protobuf:"varint,15,opt,name=made_at_ms,json=madeAtMs,proto3" json:"made_at_ms,omitempty"` // Set if it was recorded afterwards, with an earlier time. It counts in the spending of that time.
+	Token    string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`                           // The part that moved it.
 	Sale     string                 `protobuf:"bytes,4,opt,name=sale,proto3" json:"sale,omitempty"`
 	Purpose  Purpose                `protobuf:"varint,5,opt,name=purpose,proto3,enum=intentledger.v1.Purpose" json:"purpose,omitempty"`
 	Key      string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
@@ -444,6 +445,13 @@ func (x *Entry) GetId() uint64 {
 func (x *Entry) GetAtMs() int64 {
 	if x != nil {
 		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Entry) GetMadeAtMs() int64 {
+	if x != nil {
+		return x.MadeAtMs
 	}
 	return 0
 }
@@ -678,10 +686,12 @@ const file_intentledger_v1_money_proto_rawDesc = "" +
 	"\rreleases_rest\x18\t \x01(\bR\freleasesRest\x12\x16\n" +
 	"\x06failed\x18\n" +
 	" \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_cancels\x18\v \x01(\rR\rfailedCancels\"\x91\x03\n" +
+	"\x0efailed_cancels\x18\v \x01(\rR\rfailedCancels\"\xaf\x03\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n" +
-	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x14\n" +
+	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1c\n" +
+	"\n" +
+	"made_at_ms\x18\x0f \x01(\x03R\bmadeAtMs\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\tR\x05token\x12\x12\n" +
 	"\x04sale\x18\x04 \x01(\tR\x04sale\x122\n" +
 	"\apurpose\x18\x05 \x01(\x0e2\x18.intentledger.v1.PurposeR\apurpose\x12\x10\n" +

@@ -80,6 +80,7 @@ func (m *Entry) CloneVT() *Entry {
 	r := new(Entry)
 	r.Id = m.Id
 	r.AtMs = m.AtMs
+	r.MadeAtMs = m.MadeAtMs
 	r.Token = m.Token
 	r.Sale = m.Sale
 	r.Purpose = m.Purpose
@@ -283,6 +284,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if this.Refunded != that.Refunded {
+		return false
+	}
+	if this.MadeAtMs != that.MadeAtMs {
 		return false
 	}
 	if len(this.Accounts) != len(that.Accounts) {
@@ -602,6 +606,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.MadeAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MadeAtMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Refunded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refunded))
@@ -925,6 +934,9 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.Refunded != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refunded))
+	}
+	if m.MadeAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MadeAtMs))
 	}
 	if len(m.Accounts) > 0 {
 		for _, s := range m.Accounts {
@@ -1898,6 +1910,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Refunded |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeAtMs", wireType)
+			}
+			m.MadeAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MadeAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3160,6 +3191,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Refunded |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeAtMs", wireType)
+			}
+			m.MadeAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MadeAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -181,12 +181,26 @@ func (t presenter) showEntry(shown *v1.Entry, f *fact, e entry, part *claim) {
 		Provider: part.provider, Kind: part.heldSlot().kind, Budget: part.budget, Currency: part.currency(), Paid: e.paid, Held: e.held,
 		Accounts: part.stakes().limits(),
 	}
+	if madeAtMs := f.madeAtMs(e.purpose); madeAtMs < shown.AtMs {
+		shown.MadeAtMs = madeAtMs
+	}
 	if part.stated != nil && e.purpose == part.purpose() {
 		shown.Key = part.stated.key
 	}
 	if e.purpose == purposeRefund {
 		shown.Refunded = -e.paid
 	}
+}
+
+// madeAtMs is the time that an import or a person gave for the call or the cancellation which a fact records, or 0.
+func (f *fact) madeAtMs(moved v1.Purpose) int64 {
+	switch {
+	case moved == purposeCancel:
+		return f.status.details().undoneAtMs
+	case f.cause == causeFinding+cause(v1.Outcome_OUTCOME_EXISTS):
+		return f.status.details().madeAtMs
+	}
+	return 0
 }
 
 // openingAt is the entry that a fact from before entries stands for. It has no purpose, unless it is a fee.

@@ -68,7 +68,7 @@ func (t presenter) appendMove(batch []byte, c *claim, f *fact, moved entry) []by
 		var shown v1.Entry
 		t.showEntry(&shown, f, moved, part)
 		e.Paid, e.Held, e.Refunded, e.Purpose, e.Source, e.Key = shown.Paid, shown.Held, shown.Refunded, shown.Purpose, shown.Source, shown.Key
-		e.Currency, e.Accounts = shown.Currency, shown.Accounts
+		e.Currency, e.Accounts, e.MadeAtMs = shown.Currency, shown.Accounts, shown.MadeAtMs
 		if shown.Token != e.Token {
 			e.Part = shown.Token
 		}

@@ -279,3 +279,22 @@ func TestAPlaceBeyondAStoredTaskCountsNoEntryAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestACallThatIsRecordedLaterCountsWhenItWasMade(t *testing.T) {
+	const madeMs, cancelledMs, nowMs = 7e11, 8e11, 1e12
+	l := new(leader)
+	task := ledger.New(&ledger.Env{Store: l, Level: wire.StatedLevel, Held: true}, trip(0))
+	token := task.Apply(wire.ForReview(namespace, &wire.Review{Kind: &wire.Review_Import{Import: &v1.ImportRequest{
+		Task: trip(0).Name, Step: "hotel", Provider: "hotels", Intent: &v1.Intent{Kind: "lodging"}, Amount: 300, MadeAtMs: madeMs,
+	}}}), nowMs, true).Result.GetResolve().GetClaim().GetToken()
+	cancel := &v1.Finding{Task: trip(0).Name, Token: token, Outcome: v1.Outcome_OUTCOME_CANCELLED, Manual: true, MadeAtMs: cancelledMs}
+	task.Apply(&wire.Command{Namespace: namespace, Kind: &wire.Command_Settlement{Settlement: &wire.Settlement{Finding: cancel}}}, nowMs, true)
+	task.Save(l)
+	for from, want := range map[int64]int64{madeMs: 300, cancelledMs: -300, nowMs: 0} {
+		page := &wire.SurveyPage{Place: &wire.FeedPlace{Replay: &wire.ReplayPlace{}}}
+		AddUpTasks(l, nil, namespace, &v1.ListSpendingRequest{FromMs: from, ToMs: from + 1}, 0, page)
+		if total := append(page.Totals, nil)[0]; total.GetPaid() != want || want == 0 && total != nil {
+			t.Errorf("the totals at %d are %v", from, page.Totals)
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package search
 
 import (
+	"cmp"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/feed"
 	"intentledger/internal/server/ledger"
@@ -52,7 +54,7 @@ func AddUpBatches(store ledger.Store, namespace string, r *v1.ListSpendingReques
 
 func addUp(batch []byte, r *v1.ListSpendingRequest, page *wire.SurveyPage) {
 	for e := range wire.FeedEvents(batch) {
-		if e.AtMs < r.FromMs || r.ToMs != 0 && e.AtMs >= r.ToMs || r.Provider != "" && e.Provider != r.Provider {
+		if at := cmp.Or(e.MadeAtMs, e.AtMs); at < r.FromMs || r.ToMs != 0 && at >= r.ToMs || r.Provider != "" && e.Provider != r.Provider {
 			continue
 		}
 		more := v1.Spending{Provider: e.Provider, Kind: e.IntentKind, Currency: e.Currency, Paid: e.Paid, Held: e.Held, Refunded: e.Refunded}

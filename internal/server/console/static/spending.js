@@ -115,11 +115,11 @@ async function eventsOf(call, query, expected) {
     if (events.length > mostEntries) throw new Error(`there are more than ${count(mostEntries)}; use intentledger spending --csv, with --entries or --prevented`);
   }
   if (events.length !== expected) throw new Error("the entries on record are no longer those of these totals. Add up again.");
-  return events.sort((a, b) => Number(a.atMs) - Number(b.atMs));
+  return events.sort((a, b) => Number(a.madeAtMs ?? a.atMs) - Number(b.madeAtMs ?? b.atMs));
 }
 
 /** @param {SpentEntry} e */
 const entryCells = (e) => [
-  new Date(Number(e.atMs)).toISOString(), e.task, e.part ?? e.token, e.provider, e.intentKind, (e.purpose ?? "opening").replace("PURPOSE_", "").toLowerCase(),
+  new Date(Number(e.madeAtMs ?? e.atMs)).toISOString(), e.task, e.part ?? e.token, e.provider, e.intentKind, (e.purpose ?? "opening").replace("PURPOSE_", "").toLowerCase(),
   e.currency ?? "", BigInt(e.paid ?? 0), BigInt(e.held ?? 0), BigInt(e.refunded ?? 0), e.actor ?? "",
 ];

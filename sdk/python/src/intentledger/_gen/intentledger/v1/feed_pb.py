@@ -207,7 +207,7 @@ class ReadFeedResponse(Message[_ReadFeedResponseFields]):
         caught_up: bool
         unreached: list[int]
 
-_FeedEventFields: TypeAlias = Literal["kind", "task", "id", "at_ms", "token", "provider", "intent_kind", "state", "amount", "currency", "budget", "pending", "loose_ends", "assumed_by", "paid", "held", "refunded", "purpose", "source", "key", "part", "sale", "accounts", "key_id", "actor", "reason", "prevention"]
+_FeedEventFields: TypeAlias = Literal["kind", "task", "id", "at_ms", "token", "provider", "intent_kind", "state", "amount", "currency", "budget", "pending", "loose_ends", "assumed_by", "paid", "held", "refunded", "purpose", "source", "key", "part", "sale", "made_at_ms", "accounts", "key_id", "actor", "reason", "prevention"]
 
 class FeedEvent(Message[_FeedEventFields]):
     """
@@ -320,6 +320,10 @@ class FeedEvent(Message[_FeedEventFields]):
             ```proto
             string sale = 22;
             ```
+        made_at_ms:
+            ```proto
+            int64 made_at_ms = 26;
+            ```
         accounts:
             ```proto
             repeated string accounts = 110;
@@ -348,7 +352,7 @@ class FeedEvent(Message[_FeedEventFields]):
             ```
     """
 
-    __slots__ = ("kind", "task", "id", "at_ms", "token", "provider", "intent_kind", "state", "amount", "currency", "budget", "pending", "loose_ends", "assumed_by", "paid", "held", "refunded", "purpose", "source", "key", "part", "sale", "accounts", "key_id", "actor", "reason", "prevention")
+    __slots__ = ("kind", "task", "id", "at_ms", "token", "provider", "intent_kind", "state", "amount", "currency", "budget", "pending", "loose_ends", "assumed_by", "paid", "held", "refunded", "purpose", "source", "key", "part", "sale", "made_at_ms", "accounts", "key_id", "actor", "reason", "prevention")
 
     if TYPE_CHECKING:
 
@@ -377,6 +381,7 @@ class FeedEvent(Message[_FeedEventFields]):
             key: str = "",
             part: str = "",
             sale: str = "",
+            made_at_ms: int = 0,
             accounts: list[str] | None = None,
             key_id: int = 0,
             actor: str = "",
@@ -407,6 +412,7 @@ class FeedEvent(Message[_FeedEventFields]):
         key: str
         part: str
         sale: str
+        made_at_ms: int
         accounts: list[str]
         key_id: int
         actor: str
@@ -551,7 +557,7 @@ class ReplayReason(Enum):
 
 
 _DESC = file_desc(
-    b'\n\x1aintentledger/v1/feed.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto")\n\x0eSetFeedRequest\x12\x17\n\x07keep_ms\x18\x01 \x01(\x04R\x06keepMs"\x11\n\x0fSetFeedResponse"]\n\nStoredFeed\x12\x1c\n\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n\x07keep_ms\x18\x02 \x01(\x04R\x06keepMs\x12\x18\n\x07version\x18\x03 \x01(\x04R\x07version"B\n\x0fReadFeedRequest\x12\x16\n\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs"\x99\x01\n\x10ReadFeedResponse\x122\n\x06events\x18\x01 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x06events\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1b\n\tcaught_up\x18\x03 \x01(\x08R\x08caughtUp\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached"\xd8\x06\n\tFeedEvent\x12-\n\x04kind\x18\x01 \x01(\x0e2\x19.intentledger.v1.FeedKindR\x04kind\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x0e\n\x02id\x18\x03 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12\x14\n\x05token\x18\x05 \x01(\tR\x05token\x12\x1a\n\x08provider\x18\x06 \x01(\tR\x08provider\x12\x1f\n\x0bintent_kind\x18\x07 \x01(\tR\nintentKind\x121\n\x05state\x18\x08 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x16\n\x06amount\x18\t \x01(\x03R\x06amount\x12\x1a\n\x08currency\x18\n \x01(\tR\x08currency\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x18\n\x07pending\x18\x10 \x01(\x08R\x07pending\x128\n\nloose_ends\x18\x11 \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x1d\n\nassumed_by\x18x \x01(\tR\tassumedBy\x12\x12\n\x04paid\x18\x0c \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x12 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x13 \x01(\x03R\x08refunded\x122\n\x07purpose\x18\r \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12/\n\x06source\x18\x0e \x01(\x0e2\x17.intentledger.v1.SourceR\x06source\x12\x10\n\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n\x04part\x18\x15 \x01(\tR\x04part\x12\x12\n\x04sale\x18\x16 \x01(\tR\x04sale\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x15\n\x06key_id\x18\x0f \x01(\x07R\x05keyId\x12\x14\n\x05actor\x18\x17 \x01(\tR\x05actor\x125\n\x06reason\x18\x18 \x01(\x0e2\x1d.intentledger.v1.ReplayReasonR\x06reason\x12;\n\nprevention\x18\x19 \x01(\x0e2\x1b.intentledger.v1.PreventionR\nprevention*\x9a\x01\n\x08FeedKind\x12\x19\n\x15FEED_KIND_UNSPECIFIED\x10\x00\x12\x13\n\x0fFEED_KIND_CLAIM\x10\x01\x12\x14\n\x10FEED_KIND_ERASED\x10\x02\x12\x17\n\x13FEED_KIND_REPLAYING\x10\x03\x12\x16\n\x12FEED_KIND_REPLAYED\x10\x04\x12\x17\n\x13FEED_KIND_PREVENTED\x10d*\xc6\x01\n\nPrevention\x12\x1a\n\x16PREVENTION_UNSPECIFIED\x10\x00\x12\x1b\n\x17PREVENTION_RETRY_HANDED\x10\x01\x12\x1c\n\x18PREVENTION_RETRY_REFUSED\x10\x02\x12 \n\x1cPREVENTION_OTHER_STEP_HANDED\x10\x03\x12!\n\x1dPREVENTION_OTHER_STEP_REFUSED\x10\x04\x12\x1c\n\x18PREVENTION_FINISHED_STEP\x10\x05*{\n\x0cReplayReason\x12\x1d\n\x19REPLAY_REASON_UNSPECIFIED\x10\x00\x12\x15\n\x11REPLAY_REASON_NEW\x10\x01\x12\x19\n\x15REPLAY_REASON_EXPIRED\x10\x02\x12\x1a\n\x16REPLAY_REASON_RESTORED\x10\x03B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1aintentledger/v1/feed.proto\x12\x0fintentledger.v1\x1a\x1cintentledger/v1/ledger.proto\x1a\x1bintentledger/v1/money.proto")\n\x0eSetFeedRequest\x12\x17\n\x07keep_ms\x18\x01 \x01(\x04R\x06keepMs"\x11\n\x0fSetFeedResponse"]\n\nStoredFeed\x12\x1c\n\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n\x07keep_ms\x18\x02 \x01(\x04R\x06keepMs\x12\x18\n\x07version\x18\x03 \x01(\x04R\x07version"B\n\x0fReadFeedRequest\x12\x16\n\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x17\n\x07wait_ms\x18\x02 \x01(\rR\x06waitMs"\x99\x01\n\x10ReadFeedResponse\x122\n\x06events\x18\x01 \x03(\x0b2\x1a.intentledger.v1.FeedEventR\x06events\x12\x16\n\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1b\n\tcaught_up\x18\x03 \x01(\x08R\x08caughtUp\x12\x1c\n\tunreached\x18\x04 \x03(\rR\tunreached"\xf6\x06\n\tFeedEvent\x12-\n\x04kind\x18\x01 \x01(\x0e2\x19.intentledger.v1.FeedKindR\x04kind\x12\x12\n\x04task\x18\x02 \x01(\tR\x04task\x12\x0e\n\x02id\x18\x03 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x12\x14\n\x05token\x18\x05 \x01(\tR\x05token\x12\x1a\n\x08provider\x18\x06 \x01(\tR\x08provider\x12\x1f\n\x0bintent_kind\x18\x07 \x01(\tR\nintentKind\x121\n\x05state\x18\x08 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x05state\x12\x16\n\x06amount\x18\t \x01(\x03R\x06amount\x12\x1a\n\x08currency\x18\n \x01(\tR\x08currency\x12\x16\n\x06budget\x18\x0b \x01(\tR\x06budget\x12\x18\n\x07pending\x18\x10 \x01(\x08R\x07pending\x128\n\nloose_ends\x18\x11 \x03(\x0e2\x19.intentledger.v1.LooseEndR\tlooseEnds\x12\x1d\n\nassumed_by\x18x \x01(\tR\tassumedBy\x12\x12\n\x04paid\x18\x0c \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x12 \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x13 \x01(\x03R\x08refunded\x122\n\x07purpose\x18\r \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12/\n\x06source\x18\x0e \x01(\x0e2\x17.intentledger.v1.SourceR\x06source\x12\x10\n\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n\x04part\x18\x15 \x01(\tR\x04part\x12\x12\n\x04sale\x18\x16 \x01(\tR\x04sale\x12\x1c\n\nmade_at_ms\x18\x1a \x01(\x03R\x08madeAtMs\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x15\n\x06key_id\x18\x0f \x01(\x07R\x05keyId\x12\x14\n\x05actor\x18\x17 \x01(\tR\x05actor\x125\n\x06reason\x18\x18 \x01(\x0e2\x1d.intentledger.v1.ReplayReasonR\x06reason\x12;\n\nprevention\x18\x19 \x01(\x0e2\x1b.intentledger.v1.PreventionR\nprevention*\x9a\x01\n\x08FeedKind\x12\x19\n\x15FEED_KIND_UNSPECIFIED\x10\x00\x12\x13\n\x0fFEED_KIND_CLAIM\x10\x01\x12\x14\n\x10FEED_KIND_ERASED\x10\x02\x12\x17\n\x13FEED_KIND_REPLAYING\x10\x03\x12\x16\n\x12FEED_KIND_REPLAYED\x10\x04\x12\x17\n\x13FEED_KIND_PREVENTED\x10d*\xc6\x01\n\nPrevention\x12\x1a\n\x16PREVENTION_UNSPECIFIED\x10\x00\x12\x1b\n\x17PREVENTION_RETRY_HANDED\x10\x01\x12\x1c\n\x18PREVENTION_RETRY_REFUSED\x10\x02\x12 \n\x1cPREVENTION_OTHER_STEP_HANDED\x10\x03\x12!\n\x1dPREVENTION_OTHER_STEP_REFUSED\x10\x04\x12\x1c\n\x18PREVENTION_FINISHED_STEP\x10\x05*{\n\x0cReplayReason\x12\x1d\n\x19REPLAY_REASON_UNSPECIFIED\x10\x00\x12\x15\n\x11REPLAY_REASON_NEW\x10\x01\x12\x19\n\x15REPLAY_REASON_EXPIRED\x10\x02\x12\x1a\n\x16REPLAY_REASON_RESTORED\x10\x03B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [
         ledger_pb.desc(),
         money_pb.desc(),

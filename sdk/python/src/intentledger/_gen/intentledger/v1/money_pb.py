@@ -208,7 +208,7 @@ class Part(Message[_PartFields]):
         failed: bool
         failed_cancels: int
 
-_EntryFields: TypeAlias = Literal["id", "at_ms", "token", "sale", "purpose", "key", "source", "provider", "kind", "budget", "accounts", "currency", "paid", "held", "refunded"]
+_EntryFields: TypeAlias = Literal["id", "at_ms", "made_at_ms", "token", "sale", "purpose", "key", "source", "provider", "kind", "budget", "accounts", "currency", "paid", "held", "refunded"]
 
 class Entry(Message[_EntryFields]):
     """
@@ -230,6 +230,12 @@ class Entry(Message[_EntryFields]):
 
             ```proto
             int64 at_ms = 2;
+            ```
+        made_at_ms:
+            Set if it was recorded afterwards, with an earlier time. It counts in the spending of that time.
+
+            ```proto
+            int64 made_at_ms = 15;
             ```
         token:
             The part that moved it.
@@ -293,7 +299,7 @@ class Entry(Message[_EntryFields]):
             ```
     """
 
-    __slots__ = ("id", "at_ms", "token", "sale", "purpose", "key", "source", "provider", "kind", "budget", "accounts", "currency", "paid", "held", "refunded")
+    __slots__ = ("id", "at_ms", "made_at_ms", "token", "sale", "purpose", "key", "source", "provider", "kind", "budget", "accounts", "currency", "paid", "held", "refunded")
 
     if TYPE_CHECKING:
 
@@ -302,6 +308,7 @@ class Entry(Message[_EntryFields]):
             *,
             id: int = 0,
             at_ms: int = 0,
+            made_at_ms: int = 0,
             token: str = "",
             sale: str = "",
             purpose: Purpose | None = None,
@@ -320,6 +327,7 @@ class Entry(Message[_EntryFields]):
 
         id: int
         at_ms: int
+        made_at_ms: int
         token: str
         sale: str
         purpose: Purpose
@@ -541,7 +549,7 @@ class Source(Enum):
 
 
 _DESC = file_desc(
-    b'\n\x1bintentledger/v1/money.proto\x12\x0fintentledger.v1"\xde\x01\n\x05Terms\x122\n\x07purpose\x18\x01 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x10\n\x03key\x18\x03 \x01(\tR\x03key\x12\x0e\n\x02of\x18\x04 \x01(\tR\x02of\x12#\n\rreleases_rest\x18\x05 \x01(\x08R\x0creleasesRest\x12\x10\n\x03net\x18\x06 \x01(\x08R\x03net\x12\x1f\n\x08step_key\x18\xc3\x01 \x01(\tH\x00R\x07stepKey\x88\x01\x01B\x0b\n\t_step_key"\xb8\x02\n\x04Part\x122\n\x07purpose\x18\x01 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x16\n\x06stated\x18\x02 \x01(\x08R\x06stated\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1a\n\x08currency\x18\x04 \x01(\tR\x08currency\x12\x10\n\x03key\x18\x05 \x01(\tR\x03key\x12\x12\n\x04sale\x18\x06 \x01(\tR\x04sale\x12\x12\n\x04paid\x18\x07 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x08 \x01(\x03R\x04held\x12#\n\rreleases_rest\x18\t \x01(\x08R\x0creleasesRest\x12\x16\n\x06failed\x18\n \x01(\x08R\x06failed\x12%\n\x0efailed_cancels\x18\x0b \x01(\rR\rfailedCancels"\x91\x03\n\x05Entry\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x14\n\x05token\x18\x03 \x01(\tR\x05token\x12\x12\n\x04sale\x18\x04 \x01(\tR\x04sale\x122\n\x07purpose\x18\x05 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x10\n\x03key\x18\x06 \x01(\tR\x03key\x12/\n\x06source\x18\x07 \x01(\x0e2\x17.intentledger.v1.SourceR\x06source\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x12\n\x04kind\x18\t \x01(\tR\x04kind\x12\x16\n\x06budget\x18\n \x01(\tR\x06budget\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x1a\n\x08currency\x18\x0b \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x0c \x01(\x03R\x04paid\x12\x12\n\x04held\x18\r \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x0e \x01(\x03R\x08refunded"V\n\x12ListEntriesRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"h\n\x13ListEntriesResponse\x120\n\x07entries\x18\x01 \x03(\x0b2\x16.intentledger.v1.EntryR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\x04R\nnextCursor*\xbd\x01\n\x07Purpose\x12\x17\n\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x10\n\x0cPURPOSE_BOOK\x10\x01\x12\x12\n\x0ePURPOSE_CHARGE\x10\x02\x12\x10\n\x0cPURPOSE_HOLD\x10\x03\x12\x13\n\x0fPURPOSE_CAPTURE\x10\x04\x12\x13\n\x0fPURPOSE_RELEASE\x10\x05\x12\x0f\n\x0bPURPOSE_ADD\x10\x06\x12\x12\n\x0ePURPOSE_REFUND\x10\x07\x12\x12\n\x0ePURPOSE_CANCEL\x10\x08*\x7f\n\x06Source\x12\x16\n\x12SOURCE_UNSPECIFIED\x10\x00\x12\x11\n\rSOURCE_ANSWER\x10\x01\x12\x10\n\x0cSOURCE_CHECK\x10\x02\x12\x11\n\rSOURCE_REPORT\x10\x03\x12\x11\n\rSOURCE_PERSON\x10\x04\x12\x12\n\x0eSOURCE_OPENING\x10\x05B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
+    b'\n\x1bintentledger/v1/money.proto\x12\x0fintentledger.v1"\xde\x01\n\x05Terms\x122\n\x07purpose\x18\x01 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x1a\n\x08currency\x18\x02 \x01(\tR\x08currency\x12\x10\n\x03key\x18\x03 \x01(\tR\x03key\x12\x0e\n\x02of\x18\x04 \x01(\tR\x02of\x12#\n\rreleases_rest\x18\x05 \x01(\x08R\x0creleasesRest\x12\x10\n\x03net\x18\x06 \x01(\x08R\x03net\x12\x1f\n\x08step_key\x18\xc3\x01 \x01(\tH\x00R\x07stepKey\x88\x01\x01B\x0b\n\t_step_key"\xb8\x02\n\x04Part\x122\n\x07purpose\x18\x01 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x16\n\x06stated\x18\x02 \x01(\x08R\x06stated\x12\x16\n\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1a\n\x08currency\x18\x04 \x01(\tR\x08currency\x12\x10\n\x03key\x18\x05 \x01(\tR\x03key\x12\x12\n\x04sale\x18\x06 \x01(\tR\x04sale\x12\x12\n\x04paid\x18\x07 \x01(\x03R\x04paid\x12\x12\n\x04held\x18\x08 \x01(\x03R\x04held\x12#\n\rreleases_rest\x18\t \x01(\x08R\x0creleasesRest\x12\x16\n\x06failed\x18\n \x01(\x08R\x06failed\x12%\n\x0efailed_cancels\x18\x0b \x01(\rR\rfailedCancels"\xaf\x03\n\x05Entry\x12\x0e\n\x02id\x18\x01 \x01(\x04R\x02id\x12\x13\n\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1c\n\nmade_at_ms\x18\x0f \x01(\x03R\x08madeAtMs\x12\x14\n\x05token\x18\x03 \x01(\tR\x05token\x12\x12\n\x04sale\x18\x04 \x01(\tR\x04sale\x122\n\x07purpose\x18\x05 \x01(\x0e2\x18.intentledger.v1.PurposeR\x07purpose\x12\x10\n\x03key\x18\x06 \x01(\tR\x03key\x12/\n\x06source\x18\x07 \x01(\x0e2\x17.intentledger.v1.SourceR\x06source\x12\x1a\n\x08provider\x18\x08 \x01(\tR\x08provider\x12\x12\n\x04kind\x18\t \x01(\tR\x04kind\x12\x16\n\x06budget\x18\n \x01(\tR\x06budget\x12\x1a\n\x08accounts\x18n \x03(\tR\x08accounts\x12\x1a\n\x08currency\x18\x0b \x01(\tR\x08currency\x12\x12\n\x04paid\x18\x0c \x01(\x03R\x04paid\x12\x12\n\x04held\x18\r \x01(\x03R\x04held\x12\x1a\n\x08refunded\x18\x0e \x01(\x03R\x08refunded"V\n\x12ListEntriesRequest\x12\x12\n\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x14\n\x05limit\x18\x03 \x01(\rR\x05limit"h\n\x13ListEntriesResponse\x120\n\x07entries\x18\x01 \x03(\x0b2\x16.intentledger.v1.EntryR\x07entries\x12\x1f\n\x0bnext_cursor\x18\x02 \x01(\x04R\nnextCursor*\xbd\x01\n\x07Purpose\x12\x17\n\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x10\n\x0cPURPOSE_BOOK\x10\x01\x12\x12\n\x0ePURPOSE_CHARGE\x10\x02\x12\x10\n\x0cPURPOSE_HOLD\x10\x03\x12\x13\n\x0fPURPOSE_CAPTURE\x10\x04\x12\x13\n\x0fPURPOSE_RELEASE\x10\x05\x12\x0f\n\x0bPURPOSE_ADD\x10\x06\x12\x12\n\x0ePURPOSE_REFUND\x10\x07\x12\x12\n\x0ePURPOSE_CANCEL\x10\x08*\x7f\n\x06Source\x12\x16\n\x12SOURCE_UNSPECIFIED\x10\x00\x12\x11\n\rSOURCE_ANSWER\x10\x01\x12\x10\n\x0cSOURCE_CHECK\x10\x02\x12\x11\n\rSOURCE_REPORT\x10\x03\x12\x11\n\rSOURCE_PERSON\x10\x04\x12\x12\n\x0eSOURCE_OPENING\x10\x05B+Z)intentledger/api/intentledger/v1;ledgerv1b\x06proto3',
     [],
     {
         "Terms": Terms,
