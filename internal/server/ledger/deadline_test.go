@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -73,5 +74,30 @@ func TestADeadlineThatCannotBeMeantIsRefused(t *testing.T) {
 		if err := ledger.Prepare(wire.OpOf(&v1.SetTaskRequest{Task: "trip", Deadline: deadline})); err == nil || !strings.Contains(err.Message, want) {
 			t.Errorf("%v: got %v, want %q", deadline, err, want)
 		}
+	}
+}
+
+// A Finish that would need more searches is refused. A deadline has nobody to refuse.
+func TestADeadlineThatIsMetByManyEffectsCancelsNothing(t *testing.T) {
+	t.Parallel()
+	const delegates, nights = 101, 100
+	r := newReplica(t, nil)
+	deadline := &v1.Deadline{WithinMs: 1000, Otherwise: v1.Overdue_OVERDUE_CANCEL}
+	stay := func(delegate int, from, to int64) *v1.Intent {
+		return &v1.Intent{Kind: "lodging", Subject: fmt.Sprint("delegate-", delegate), Span: &v1.Span{From: from, To: to}}
+	}
+	for delegate := range delegates {
+		deadline.Requires = append(deadline.Requires, stay(delegate, 0, nights))
+	}
+	r.must(&v1.SetTaskRequest{Task: key.Name, Deadline: deadline})
+	attempt := r.must(&v1.BeginRequest{Task: key.Name, Step: "book", AttemptId: "a"}).GetBegin().Attempt
+	for i := range delegates * nights {
+		night := int64(i % nights)
+		claim := r.must(&v1.ClaimRequest{Attempt: attempt, ClaimId: fmt.Sprint(i), Provider: "p", Intent: stay(i/nights, night, night+1)})
+		r.must(&v1.CommitRequest{Attempt: attempt, Token: claim.GetClaim().Claim.Token})
+	}
+	r.Apply(wire.ForReview(key.Namespace, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: key.Name}}), r.nowMs+2000, true)
+	if task := r.must(&v1.GetTaskRequest{Task: key.Name}).GetGetTask(); r.Closed() || len(task.Open) > 0 {
+		t.Errorf("the task is closed: %v; it lists %d effects", r.Closed(), len(task.Open))
 	}
 }
