@@ -68,6 +68,30 @@ type peerClock struct {
 	wall, agreed Offset
 	spoke        bool            // It has sent a ping or a pong.
 	word         *wire.ClockWord // Nil from a node of level 1.
+	behind       *heardClock     // The first of the latest readings, if they show the clock set back.
+}
+
+type heardClock struct {
+	wall Offset
+	at   time.Duration // The steady uptime.
+}
+
+// A clock counts as set back once it has run on for this long, with the same offset to within half as much.
+const setBackAfter = time.Second
+
+// mayBeLate reports whether a reading may only have waited, in a socket or in a paused sender. One that waited for 8 s
+// looks like a clock that was set back by 8 s. But that clock goes on at the same distance, and late envelopes do not.
+func (p *peerClock) mayBeLate(now heardClock) bool {
+	switch first := p.behind; {
+	case !p.spoke || now.wall >= p.wall-Offset(tolerance):
+	case first == nil || time.Duration(now.wall-first.wall).Abs() > setBackAfter/2:
+		p.behind = &now
+		return true
+	case now.at-first.at < setBackAfter:
+		return true
+	}
+	p.behind = nil
+	return false
 }
 
 // NewKeeper takes the node's first reading, and its stored record, which may be nil.
@@ -92,7 +116,12 @@ func (k *Keeper) AheadBy() time.Duration {
 // Hear takes the clocks in a member's envelope.
 func (k *Keeper) Hear(e *wire.Envelope) {
 	peer := k.peers[e.From]
-	peer.wall = OffsetOf(e.WallMs, k.steady)
+	wall := OffsetOf(e.WallMs, k.steady)
+	if peer.mayBeLate(heardClock{wall, k.steady}) {
+		k.peers[e.From] = peer
+		return
+	}
+	peer.wall = wall
 	if e.Ping || e.Pong {
 		peer.spoke, peer.word, peer.agreed = true, e.Clock, OffsetOf(e.Clock.GetAgreedMs(), k.steady)
 	}

@@ -113,3 +113,27 @@ func TestAClockThatHasStoodStillDoesNotConfirmItself(t *testing.T) {
 		t.Errorf("confirmed: %v, with the doubt %v", k.confirmed, k.Doubt)
 	}
 }
+
+func TestEnvelopesThatWaitedSetNoClockBack(t *testing.T) {
+	const startMs = 1 << 40
+	k := NewKeeper(Reading{WallMs: startMs, Uptime: time.Second}, nil)
+	// pass has both peers' envelopes show a time, and returns how far the node's own clock is ahead of the agreed one.
+	pass := func(atMs, shownMs int64) time.Duration {
+		k.Read(Reading{WallMs: startMs + atMs, Uptime: time.Second + time.Duration(atMs)*time.Millisecond})
+		for _, peer := range []uint64{2, 3} {
+			k.Hear(&wire.Envelope{From: peer, WallMs: startMs + shownMs, Ping: true})
+		}
+		k.Vote([]uint64{2, 3}, 2)
+		return k.AheadBy()
+	}
+	pass(0, 0)
+	// All are paused for 8 s, the peers half a second later. One more envelope of each was held up on its way out.
+	for _, late := range [][2]int64{{8000, 100}, {8001, 500}, {9500, 510}, {9600, 9600}} {
+		if ahead := pass(late[0], late[1]); ahead != 0 {
+			t.Errorf("at %d ms, an envelope from %d ms sets the time back by %v", late[0], late[1], ahead)
+		}
+	}
+	if pass(20_000, 12_000); pass(21_200, 13_200) != 8*time.Second {
+		t.Error("clocks that go on running 8 s behind do not outvote the node's own")
+	}
+}

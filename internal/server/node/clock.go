@@ -16,12 +16,10 @@ const (
 
 // timekeeping holds the vote on the time; see package clock.
 type timekeeping struct {
-	keeper   *clock.Keeper
-	outvoted bool
-	// Until then, envelopes may be some that waited through a pause of this node.
-	readingsStaleUntil time.Duration
-	saveSeenAt         time.Duration
-	savingSeen         bool
+	keeper     *clock.Keeper
+	outvoted   bool
+	saveSeenAt time.Duration
+	savingSeen bool
 }
 
 func (n *control) startClock(uptime time.Duration, wallMs int64) {
@@ -47,18 +45,13 @@ func (n *Node) TimeDoubt() time.Duration {
 
 func (n *control) readClock(wallMs int64) {
 	n.keeper.Read(clock.Reading{WallMs: wallMs, Uptime: n.Clock().Uptime})
-	if n.Clock().Paused && n.keeper.Compared { // Before that, even a stale reading is better than none.
-		n.readingsStaleUntil = n.now + clockReadingFor/4
-	}
 }
 
 func (n *control) tickClock() {
 	if n.stored == nil {
 		return
 	}
-	if n.now >= n.readingsStaleUntil {
-		n.voteOnTime()
-	}
+	n.voteOnTime()
 	if stepped := n.keeper.Count(n.now); stepped {
 		n.saveSeenAt = n.now
 	}
