@@ -19,3 +19,10 @@ func TestAKeyExpiresByTheClustersTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeysExpiryIsCheckedByTheClustersTime(t *testing.T) {
+	admin := adminService{s: &Server{host: &fakeHost{behind: -48 * time.Hour}}}
+	if err := admin.checkExpiry(time.Now().Add(-47 * time.Hour).UnixMilli()); err != nil {
+		t.Errorf("a node whose clock is two days ahead answers %v", err)
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -20,7 +19,7 @@ import (
 func (a adminService) CreateKey(ctx context.Context, r *v1.CreateKeyRequest) (*v1.CreateKeyResponse, error) {
 	who := requestOf(ctx).who
 	key := &v1.Key{Name: r.Name, Namespace: cmp.Or(r.Namespace, who.ledgerNamespace()), Role: r.Role, ExpiresAtMs: r.ExpiresAtMs}
-	if err := cmp.Or(who.needOperator(key.Namespace), checkKey(key), checkExpiry(key.ExpiresAtMs)); err != nil {
+	if err := cmp.Or(who.needOperator(key.Namespace), checkKey(key), a.checkExpiry(key.ExpiresAtMs)); err != nil {
 		return nil, err
 	}
 	all, err := a.allKeys(ctx)
@@ -54,8 +53,8 @@ func newSecret(others []*wire.StoredKey) string {
 	}
 }
 
-func checkExpiry(atMs int64) error {
-	if now := time.Now(); atMs != 0 && (atMs <= now.UnixMilli() || atMs > now.AddDate(100, 0, 0).UnixMilli()) {
+func (a adminService) checkExpiry(atMs int64) error {
+	if now := a.s.host.Time(); atMs != 0 && (atMs <= now.UnixMilli() || atMs > now.AddDate(100, 0, 0).UnixMilli()) {
 		return connect.NewError(connect.CodeInvalidArgument, "expires_at_ms: must be within the next 100 years, as Unix time in milliseconds")
 	}
 	return nil
@@ -71,7 +70,7 @@ func tidyScope(asked *v1.Scope, of *v1.Key) (*v1.Scope, error) {
 
 func (a adminService) NarrowKey(ctx context.Context, r *v1.NarrowKeyRequest) (*v1.NarrowKeyResponse, error) {
 	visible, at, err := a.findKey(ctx, r.Name)
-	if err = cmp.Or(err, checkExpiry(r.ExpiresAtMs)); err != nil {
+	if err = cmp.Or(err, a.checkExpiry(r.ExpiresAtMs)); err != nil {
 		return nil, err
 	}
 	if strings.HasPrefix(r.Name, apikey.FirstPrefix) {

@@ -117,6 +117,9 @@ func (j *judge) claim(r *v1.ClaimRequest) {
 	j.at(agent, actionOf(r), r.GetProvider())
 	if r.GetOutsideSale() != nil { // With that right it could as well have claimed and committed the sale.
 		j.at(agent, claim, r.Provider)
+		if j.scope.MustUseBudget { // No budget has counted that sale, so nothing would bound its refunds.
+			j.deny("a key that may claim without a budget, for its outside_sale", "must name one in every claim")
+		}
 	}
 	if r.GetCancelOnLoss() {
 		j.at(agent, cancel, r.Provider)

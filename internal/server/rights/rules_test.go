@@ -243,3 +243,18 @@ func TestWithholdingLeavesTheAnswerAsItWas(t *testing.T) {
 		t.Errorf("the key is shown %v, and others %v", shown, page)
 	}
 }
+
+func TestAKeyThatMustUseABudgetBringsNoOutsideSale(t *testing.T) {
+	key := &v1.Key{Name: "k", Role: agent, Scope: scopeOf("claim,amend:bank")}
+	key.Scope.MustUseBudget = true
+	refund := &v1.ClaimRequest{Provider: "bank", Amount: 80, Terms: &v1.Terms{Purpose: v1.Purpose_PURPOSE_REFUND}}
+	if denied := Check(key, refund); denied != nil {
+		t.Errorf("a refund of a sale on record is answered %v", denied)
+	}
+	for _, budget := range []string{"", "card"} {
+		refund.OutsideSale, refund.Budget = &v1.OutsideSale{Amount: 1_000_000}, budget
+		if denied := Check(key, refund); !strings.Contains(denied.GetMessage(), "outside_sale") {
+			t.Errorf("with the budget %q it is answered %v", budget, denied)
+		}
+	}
+}
