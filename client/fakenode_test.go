@@ -35,6 +35,8 @@ type fakeNode struct {
 	ops         atomic.Int64
 	streams     atomic.Int64
 	generation  atomic.Uint64 // That of the last message on a stream.
+
+	countsRecoveries atomic.Bool // It refuses its routes to a client that knows of a later generation.
 }
 
 // fakeCluster starts one node in each given rack. Node i has id i+1 and leads partition i,
@@ -74,11 +76,27 @@ func fakeClusterOn(listen func(http.Handler) (addr string), answer func(node int
 	return nodes
 }
 
-func (n *fakeNode) GetRoutes(ctx context.Context, _ *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error) {
+func (n *fakeNode) GetRoutes(ctx context.Context, r *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error) {
+	n.keepSilence(ctx)
+	if n.countsRecoveries.Load() && r.Generation > n.routes.Load().Generation {
+		return nil, connect.NewError(connect.CodeUnavailable, "this node has missed a recovery")
+	}
+	return n.routes.Load(), nil
+}
+
+func (n *fakeNode) keepSilence(ctx context.Context) {
 	for n.silent.Load() && ctx.Err() == nil {
 		time.Sleep(5 * time.Millisecond)
 	}
-	return n.routes.Load(), nil
+}
+
+func (n *fakeNode) GetTask(ctx context.Context, r *v1.GetTaskRequest) (*v1.GetTaskResponse, error) {
+	n.keepSilence(ctx)
+	res := n.answer(ctx, &v1.Op{Request: &v1.Op_GetTask{GetTask: r}})
+	if e := res.GetError(); e != nil {
+		return nil, connect.NewError(connect.Code(e.Code), e.Message)
+	}
+	return res.GetGetTask(), nil
 }
 
 func (n *fakeNode) Renew(ctx context.Context, r *v1.RenewRequest) (*v1.RenewResponse, error) {

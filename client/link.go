@@ -44,6 +44,7 @@ type link struct {
 
 	// For the watchdog.
 	owed         atomic.Int64 // Operations that wait for an answer.
+	passedCalls  atomic.Int32 // Those of them that are a relay's unary calls, which have no heartbeat.
 	asked        atomic.Bool  // One has been sent since bytes last arrived.
 	silentFrom   atomic.Int64 // The uptime from which silence counts,
 	excusedUntil atomic.Int64 // unless this is later, for the sake of an upload.

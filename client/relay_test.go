@@ -31,15 +31,17 @@ type testRelay struct {
 
 func startRelay(t *testing.T, nodes []*fakeNode) *testRelay {
 	r := new(testRelay)
-	r.restart(t, nodes)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) { r.current.Load().ServeHTTP(w, req) }))
-	t.Cleanup(server.Close)
-	r.addr = server.Listener.Addr().String()
+	r.start(t, client.Options{Addrs: addrsOf(nodes)})
 	return r
 }
 
-func (r *testRelay) restart(t *testing.T, nodes []*fakeNode) {
-	next, err := relay.New(client.Options{Addrs: addrsOf(nodes)})
+func (r *testRelay) start(t *testing.T, o client.Options) {
+	if r.addr == "" {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) { r.current.Load().ServeHTTP(w, req) }))
+		t.Cleanup(server.Close)
+		r.addr = server.Listener.Addr().String()
+	}
+	next, err := relay.New(o)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -236,7 +238,7 @@ func TestARecoveryOutlastsTheRestartOfARelay(t *testing.T) {
 
 	nodes[0].routes.Store(before) // It now stands for a node that was cut off.
 	nodes[0].generation.Store(0)
-	r.restart(t, nodes)
+	r.start(t, client.Options{Addrs: addrsOf(nodes)})
 	servedAt(t, c, "trip")
 	if told := nodes[0].generation.Load(); told != 3 {
 		t.Errorf("the node that missed the recovery was told of generation %d", told)
@@ -247,7 +249,7 @@ func TestAWorkerBehindARelayIsToldWhyNoNodeAnswers(t *testing.T) {
 	c := startRelay(t, []*fakeNode{{addr: "127.0.0.1:1"}}).worker(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
 	defer cancel()
-	if _, err := c.GetTask(ctx, "trip"); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "127.0.0.1:1:") {
+	if _, err := c.GetTask(ctx, "trip"); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "127.0.0.1:1:") || !strings.Contains(err.Error(), "the relay") {
 		t.Errorf("the error is %v", err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/api/intentledger/v1/ledgerv1connect"
 )
 
 // uplinkWait is how long a request waits for some node to be up. Its worker is then told why none is.
@@ -42,7 +43,7 @@ func (u *Uplink) Close() { u.client.Close() }
 
 // Reach returns nil once some node has accepted the key. The other methods need that to have happened once.
 func (u *Uplink) Reach(ctx context.Context) *Error {
-	_, failure := u.await(ctx)
+	_, _, failure := u.await(ctx)
 	return failure
 }
 
@@ -64,9 +65,49 @@ func (u *Uplink) Predecessors() []string { return u.client.cluster.table.Load().
 // Crowded reports whether a node has said that it has many clients.
 func (u *Uplink) Crowded() bool { return u.client.cluster.crowded.Load() }
 
-// Heed takes a worker's word of a recovery. From then on, the nodes that missed it turn the uplink away.
-func (u *Uplink) Heed(seen Era) {
-	u.client.cluster.sawGeneration(&v1.GetRoutesResponse{Cluster: seen.Cluster, Generation: seen.Generation})
+// Heed takes a worker's word of a recovery, if some node bears it out. From then on, the nodes that missed it turn the
+// uplink away. Until then only that worker is refused: its number may be wrong, and all the key's workers would be turned away for good.
+func (u *Uplink) Heed(ctx context.Context, seen Era) error {
+	c := u.client.cluster
+	if era := u.Era(); seen.Cluster != era.Cluster || seen.Generation <= era.Generation {
+		return nil
+	}
+	r, l, failure := u.await(ctx)
+	if failure != nil {
+		return connect.NewError(failure.Code, failure.Message)
+	}
+	_, err := ledgerv1connect.NewStreamClient(l.rpc).GetRoutes(ctx, &v1.GetRoutesRequest{KnownCluster: seen.Cluster, Generation: seen.Generation})
+	if err != nil {
+		r.doubt(l.node) // The worker's next try goes to another.
+		return connect.Errorf(connect.CodeUnavailable, "%s: %v", l.node.addr, err)
+	}
+	c.sawGeneration(&v1.GetRoutesResponse{Cluster: seen.Cluster, Generation: seen.Generation})
+	return nil
+}
+
+// Outlived reports that another cluster answers at the uplink's addresses, and its own no longer does, as after a restore.
+// While both answer, the addresses are wrong, and the uplink goes on refusing everything.
+func (u *Uplink) Outlived() bool {
+	c := u.client.cluster
+	return c.mixed.Load() != nil && len(c.linksInUse()) == 0
+}
+
+// Addrs are those at which the uplink would start again. They change when the ledger moves, which it has done so many times.
+func (u *Uplink) Addrs() (addrs []string, moves int) {
+	c := u.client.cluster
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	scheme := "http://"
+	if c.dialer.tls != nil {
+		scheme = "https://"
+	}
+	for _, n := range c.seeds {
+		addrs = append(addrs, scheme+n.addr)
+	}
+	if t := c.table.Load(); t != nil {
+		moves = len(t.source.Predecessors)
+	}
+	return addrs, moves
 }
 
 // Pass sends op, and returns at once. It calls answer exactly once, with an error if no node gave a result. That must not block.
@@ -100,9 +141,10 @@ var ended = func() context.Context {
 	return ctx
 }()
 
-// RoundTrip passes a request that is not part of a stream to a node that is up.
+// RoundTrip passes a request that is not part of a stream to a node that is up. As with Pass, the next goes
+// elsewhere if that node is silent, or cannot serve.
 func (u *Uplink) RoundTrip(req *http.Request) (*http.Response, error) {
-	l, failure := u.await(req.Context())
+	r, l, failure := u.await(req.Context())
 	if failure != nil {
 		return nil, failure
 	}
@@ -112,18 +154,29 @@ func (u *Uplink) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	req = req.Clone(req.Context())
 	req.URL.Scheme, req.URL.Host = node.Scheme, node.Host
-	return l.http.RoundTrip(req)
+	l.passedCalls.Add(1)
+	defer l.passedCalls.Add(-1)
+	l.ask()
+	defer l.owed.Add(-1)
+	res, err := l.http.RoundTrip(req)
+	if err == nil {
+		l.heard(0)
+	}
+	if req.Context().Err() == nil && (err != nil || res.StatusCode == http.StatusServiceUnavailable) {
+		r.doubt(l.node)
+	}
+	return res, err
 }
 
-func (u *Uplink) await(ctx context.Context) (*link, *Error) {
+func (u *Uplink) await(ctx context.Context) (*route, *link, *Error) {
 	ctx, cancel := context.WithTimeout(ctx, uplinkWait)
 	defer cancel()
-	_, l, err := u.client.cluster.await(ctx, "", nil)
+	r, l, err := u.client.cluster.await(ctx, "", nil)
 	if l != nil {
-		return l, nil
+		return r, l, nil
 	}
 	failure, _ := errors.AsType[*Error](err)
-	return nil, cmp.Or(failure, errorf(connect.CodeUnavailable, "no node has answered the relay"))
+	return nil, nil, cmp.Or(failure, errorf(connect.CodeUnavailable, "no node has answered the relay"))
 }
 
 // pass is exchange for a caller that does not wait. A small operation on a stream takes no goroutine,

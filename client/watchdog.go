@@ -129,7 +129,7 @@ func (l *link) judge(slept time.Duration) (inDoubt bool) {
 	case l.silent >= limit:
 		l.leave()
 	case l.silent >= heartbeat:
-		if !l.namesLeader {
+		if !l.namesLeader || l.passedCalls.Load() > 0 {
 			l.probeSoon()
 		}
 		if l.silent >= limit/2 {
@@ -137,7 +137,7 @@ func (l *link) judge(slept time.Duration) (inDoubt bool) {
 		}
 		return true
 	default:
-		return reported
+		return reported || l.passedCalls.Load() > 0
 	}
 	return false
 }

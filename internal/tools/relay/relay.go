@@ -6,13 +6,11 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/http/httputil"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -23,34 +21,18 @@ import (
 	"intentledger/internal/common/duplex"
 )
 
-// An uplink outlasts its last user by keptFor, so that workers which live for one job need no handshake.
-const keptFor = 10 * time.Minute
-
-// The nodes cannot count the workers behind relays, so a relay takes more than this many of its own for a crowd.
-const fewWorkers = 16
-
 // A Relay is an http.Handler for HTTP/1.1.
 type Relay struct {
-	cluster client.Options
 	calls   http.Handler
 	open    context.Context
-	close   context.CancelFunc
+	close   context.CancelCauseFunc
 	workers atomic.Int32 // Open streams, of all keys.
 
 	mu      sync.Mutex
 	uplinks map[string]*uplink // By key.
+	cluster client.Options     // For the next uplink.
+	moves   int                // How often the ledger had moved when it was at those addresses.
 }
-
-type uplink struct {
-	*client.Uplink
-	relay  *Relay
-	door   *Door
-	users  int // Under Relay.mu.
-	expiry *time.Timer
-}
-
-// inCrowd is what the workers are told. In a crowd they poll later and less, and are sent fewer keep-alives.
-func (u *uplink) inCrowd() bool { return u.relay.workers.Load() > fewWorkers || u.Crowded() }
 
 // New returns a relay to the cluster that the options name. Their Key must be empty, and so must $INTENTLEDGER_KEY.
 func New(cluster client.Options) (*Relay, error) {
@@ -66,13 +48,13 @@ func New(cluster client.Options) (*Relay, error) {
 	calls.Handle(ledgerv1connect.StreamExchangeProcedure, duplex.Serve(http.HandlerFunc(serveStream)))
 	calls.HandleFunc("/", passToNode)
 	r := &Relay{cluster: cluster, calls: calls, uplinks: map[string]*uplink{}}
-	r.open, r.close = context.WithCancel(context.Background())
+	r.open, r.close = context.WithCancelCause(context.Background())
 	return r, nil
 }
 
 // Close ends the streams and the uplinks.
 func (r *Relay) Close() {
-	r.close()
+	r.close(errStopping)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, u := range r.uplinks {
@@ -92,60 +74,16 @@ func callerOf(ctx context.Context) caller { return ctx.Value(callerKey{}).(calle
 
 func (r *Relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	_, key, _ := strings.Cut(req.Header.Get("Authorization"), " ")
-	u, err := r.join(key)
+	u, err := r.reach(req.Context(), key)
 	if err != nil {
-		refuse(w, req, connect.NewError(connect.CodeUnauthenticated, err.Error()))
+		refuse(w, req, err)
 		return
 	}
-	failure := u.Reach(req.Context())
-	defer r.leave(u, failure != nil && errors.Is(failure, client.ErrDenied))
-	if failure != nil {
-		refuse(w, req, connect.NewError(failure.Code, failure.Message))
-		return
-	}
+	defer r.leave(u, false)
 	ctx, cancel := context.WithCancelCause(context.WithValue(req.Context(), callerKey{}, caller{u, req.Host}))
 	defer cancel(nil)
-	defer context.AfterFunc(r.open, func() { cancel(errStopping) })()
+	defer context.AfterFunc(u.open, func() { cancel(context.Cause(u.open)) })()
 	r.calls.ServeHTTP(w, req.WithContext(ctx))
-}
-
-func (r *Relay) join(key string) (*uplink, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	u := r.uplinks[key]
-	if u == nil {
-		o := r.cluster
-		o.Key = key
-		opened, err := client.NewUplink(o)
-		if err != nil {
-			return nil, err
-		}
-		u = &uplink{Uplink: opened, relay: r, door: NewDoor(o.Silence)}
-		u.expiry = time.AfterFunc(keptFor, func() { r.closeIfUnused(key, u) })
-		r.uplinks[key] = u
-	}
-	u.users++
-	return u, nil
-}
-
-// leave does not keep the uplink of a key that was denied, since that would go on dialling.
-func (r *Relay) leave(u *uplink, denied bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if u.users--; denied {
-		u.expiry.Reset(time.Second)
-	} else {
-		u.expiry.Reset(keptFor)
-	}
-}
-
-func (r *Relay) closeIfUnused(key string, u *uplink) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if u.users == 0 && r.uplinks[key] == u {
-		delete(r.uplinks, key)
-		go u.Close()
-	}
 }
 
 // routes shows a worker one node that leads everything.
@@ -156,7 +94,9 @@ type routes struct {
 func (routes) GetRoutes(ctx context.Context, req *v1.GetRoutesRequest) (*v1.GetRoutesResponse, error) {
 	const id = 1
 	c := callerOf(ctx)
-	c.Heed(client.Era{Cluster: req.KnownCluster, Generation: req.Generation})
+	if err := c.Heed(ctx, client.Era{Cluster: req.KnownCluster, Generation: req.Generation}); err != nil {
+		return nil, err
+	}
 	era := c.Era()
 	return &v1.GetRoutesResponse{
 		Members: []*v1.Member{{Id: id, Name: "relay", Addr: c.addr}},
