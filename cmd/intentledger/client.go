@@ -43,7 +43,10 @@ func addClientFlags(f flags, timeout time.Duration) *clientFlags {
 
 // addNamespacedFlags is addClientFlags for a command on tasks or providers.
 func addNamespacedFlags(f flags, timeout time.Duration) *clientFlags {
-	c := addClientFlags(f, timeout)
+	return addClientFlags(f, timeout).withNamespace(f)
+}
+
+func (c *clientFlags) withNamespace(f flags) *clientFlags {
 	f.StringVar(&c.namespace, "namespace", "", "the `NAMESPACE` in which an operator of * works (default: the key's)")
 	return c
 }

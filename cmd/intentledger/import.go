@@ -20,7 +20,7 @@ const importHelp = `Usage: intentledger import --task TASK --kind KIND --provide
 
 Records effects that were made outside the ledger as COMMITTED, so that no retry makes them again:
 those that a restored ledger has forgotten, or those from before a rollout. It needs an operator's
-key, and works in that key's namespace. It is safe to run twice.
+key, and works in that key's namespace or in --namespace. It is safe to run twice.
 
 A file has a header whose columns are named like the flags below, and a row for each effect. A flag
 then fills in the cells that are empty. Each row that is refused is listed with its reason, the
@@ -66,7 +66,7 @@ var importUsage = map[string]string{
 
 func runImport(ctx context.Context, args []string) error {
 	f := newFlags("import", importHelp)
-	node := addPatientFlags(f)
+	node := addPatientFlags(f).withNamespace(f)
 	file := f.String("file", "", "CSV `FILE` of effects")
 	asTyped := f.Bool("as-typed", false, asTypedUsage+"; and take a long id that ends in zeros")
 	for _, name := range backup.Fields {

@@ -36,8 +36,7 @@ Examples:
 
 func runReconcile(ctx context.Context, args []string) error {
 	f := newFlags("reconcile", reconcileHelp)
-	node := addPatientFlags(f)
-	f.StringVar(&node.namespace, "namespace", "", "the `NAMESPACE` in which an operator of * works (default: the key's)")
+	node := addPatientFlags(f).withNamespace(f)
 	var o reconcile.Options
 	f.StringVar(&o.Provider, "provider", "", "the provider's `NAME`")
 	f.StringVar(&o.IDField, "id-field", "id", "the `MEMBER` that holds the provider's id, in receipts that are JSON objects")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"intentledger/client"
+	"intentledger/internal/tools/localcluster"
 )
 
 func TestARetryFindsTheEffectThatWasImportedAfterARestore(t *testing.T) {
@@ -63,4 +64,12 @@ func TestAFileIsImportedRowByRowAndOnlyOnce(t *testing.T) {
 	if err != nil || string(receipt) != "H-1" {
 		t.Fatalf("an agent that wants the same nights got %q, %v", receipt, err)
 	}
+}
+
+func TestAnOperatorOfAllNamespacesImportsIntoOne(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 1, Partitions: 1, Secure: true})
+	s.start("provider set", "--namespace", "billing", "bank").want(0)
+	s.start("import", "--namespace", "billing", "--task", "order-1", "--kind", "ticket", "--provider", "bank", "--amount", "0").want(0, "Imported")
+	s.start("task list", "--namespace", "billing").want(0, "order-1")
 }
