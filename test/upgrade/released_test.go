@@ -21,7 +21,7 @@ func lastAndThis(t *testing.T) (last, this build) {
 	if *lastRelease == "" {
 		t.Skip("it needs the last release: run .ci/released")
 	}
-	return build{filepath.Join(*lastRelease, "intentledger"), "0.8.0", 6}, build{clustertest.Binary(t, "intentledger"), release.Version(), release.Level}
+	return build{filepath.Join(*lastRelease, "intentledger"), "0.9.0", 7}, build{clustertest.Binary(t, "intentledger"), release.Version(), release.Level}
 }
 
 func startNodes(t *testing.T, b build, o localcluster.Options) (nodes []*node, addrs []string) {
@@ -43,9 +43,6 @@ func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
 	a.awaitWork()
 	wantVersions(t, old.level, nodes)
 
-	const composed, decomposed = "caf\u00e9", "cafe\u0301"
-	a.begin(decomposed, "pay")
-
 	t.Log("Two nodes are upgraded, and one goes back: the old release reads all that the new one wrote.")
 	a.restart(this)
 	b.restart(this)
@@ -62,12 +59,6 @@ func TestThisReleaseRollsThroughALoadedClusterOfTheLast(t *testing.T) {
 	wantVersions(t, this.level, nodes)
 	a.setBounds(3000)
 	a.awaitWork()
-
-	t.Log("A name that is not in NFC has its other form reserved.")
-	until(t, "the name is reserved", func() bool {
-		task, err := call(a, a.api.Review.DescribeTask, &v1.DescribeTaskRequest{Task: composed})
-		return err == nil && task.GetClosure() != nil
-	})
 
 	t.Log("It is too late to go back.")
 	b.kill()

@@ -4,6 +4,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // The steps are those of docs/standby.md. The load's audit finds any acknowledged write that they lose.
 func TestAClusterOfTheLastReleaseAndItsStandbyAreUpgradedAndSwitched(t *testing.T) {
 	old, this := lastAndThis(t)
-	first, firstAddrs := startNodes(t, old, localcluster.Options{Nodes: 3, Partitions: 4})
+	first, firstAddrs := startNodes(t, old, localcluster.Options{Nodes: 6, Partitions: 12})
 	second, secondAddrs := startNodes(t, old, localcluster.Options{Nodes: 3, Empty: true})
 	standby := func(b build, args ...string) *exec.Cmd {
 		both := []string{"--from", strings.Join(firstAddrs, ","), "--addr", strings.Join(secondAddrs, ",")}
@@ -35,6 +36,19 @@ func TestAClusterOfTheLastReleaseAndItsStandbyAreUpgradedAndSwitched(t *testing.
 	endLoad := keepLoaded(t, firstAddrs)
 	first[0].awaitWork()
 	following := follow(old)
+	folder := t.TempDir()
+	backup := func(b build, args ...string) *exec.Cmd {
+		command := exec.CommandContext(t.Context(), b.path, append([]string{"backup", "--to", folder, "--addr", strings.Join(firstAddrs, ",")}, args...)...)
+		command.Env, command.Stdout, command.Stderr = []string{}, t.Output(), t.Output()
+		return command
+	}
+
+	t.Log("Until the level has risen, either release can go on with the other's backup.")
+	for _, b := range []build{old, this, old} {
+		must(t, backup(b).Run())
+	}
+	backingUp := backup(this, "--follow")
+	must(t, backingUp.Start())
 
 	t.Log("The standby comes first, and the command that follows with it.")
 	for _, n := range second {
@@ -50,6 +64,9 @@ func TestAClusterOfTheLastReleaseAndItsStandbyAreUpgradedAndSwitched(t *testing.
 	}
 	until(t, "the level has risen", func() bool { return first[0].status().Level == this.level })
 	first[0].awaitWork()
+	must(t, backingUp.Process.Signal(syscall.SIGTERM))
+	must(t, backingUp.Wait())
+	must(t, backup(this).Run()) // It checks the whole folder.
 	endLoad(func() { must(t, standby(this, "switch", "--max-pause", "1m").Run()) })
 	must(t, following.Wait())
 }

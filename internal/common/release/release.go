@@ -18,7 +18,7 @@ const LowestServed = 6
 // FirstLevel is that of a cluster which was made before there were levels.
 const FirstLevel = 1
 
-const number = "0.9.0"
+const number = "0.10.0"
 
 // TooEarly says what to do about a cluster below LowestServed.
 func TooEarly(level uint32) string {
