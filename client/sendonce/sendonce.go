@@ -3,8 +3,11 @@
 //	provider := &http.Client{Transport: sendonce.NewTransport(nil)}
 //
 // When a reused connection breaks, net/http silently sends a GET again, and any request with an
-// Idempotency-Key. Over HTTP/2 it may resend anything. The caller then sees only the second answer,
-// so a 429 or 401 can hide a send that acted, and declining on it books twice.
+// Idempotency-Key. The caller then sees only the second answer, so a 429 or 401 can hide a send that
+// acted, and declining on it books twice.
+//
+// It speaks only HTTP/1.1, where a connection carries one request at a time. Over HTTP/2 one connection's end
+// puts all its calls in doubt, and healthy servers end theirs: nginx does after 1,000 requests.
 package sendonce
 
 import (
@@ -27,7 +30,7 @@ var (
 type Transport struct {
 	pooled *http.Transport
 	// fresh is for requests with no body, which net/http can always replay. It does so only on a
-	// reused connection, or over HTTP/2, and this uses neither.
+	// reused connection.
 	fresh *http.Transport
 }
 
@@ -39,15 +42,16 @@ func NewTransport(base *http.Transport) *Transport {
 	if base == nil { // The program has wrapped the default.
 		base = &http.Transport{Proxy: http.ProxyFromEnvironment}
 	}
-	fresh := base.Clone()
-	fresh.DisableKeepAlives = true
-	fresh.Protocols = new(http.Protocols)
-	fresh.Protocols.SetHTTP1(true)
-	fresh.TLSNextProto = nil
-	if fresh.TLSClientConfig != nil {
-		fresh.TLSClientConfig.NextProtos = nil // The copy may offer HTTP/2.
+	pooled := base.Clone()
+	pooled.Protocols = new(http.Protocols)
+	pooled.Protocols.SetHTTP1(true)
+	pooled.TLSNextProto = nil
+	if pooled.TLSClientConfig != nil {
+		pooled.TLSClientConfig.NextProtos = nil // The copy may offer HTTP/2.
 	}
-	return &Transport{pooled: base.Clone(), fresh: fresh}
+	fresh := pooled.Clone()
+	fresh.DisableKeepAlives = true
+	return &Transport{pooled: pooled, fresh: fresh}
 }
 
 // RoundTrip implements http.RoundTripper.

@@ -60,7 +60,7 @@ func TestALostReplyIsNotSentAgain(t *testing.T) {
 		{"a keyed POST", "POST", "cents=5", false, false, 1},
 		{"a keyed POST with no body", "POST", "", false, false, 1},
 		{"a GET", "GET", "", false, false, 1},
-		{"a POST over HTTP/2", "POST", "cents=5", true, false, 1},
+		{"a POST, at a server that offers HTTP/2", "POST", "cents=5", true, false, 1},
 		{"no body, at a server that offers HTTP/2", "POST", "", true, false, 1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -77,6 +77,18 @@ func TestALostReplyIsNotSentAgain(t *testing.T) {
 				t.Errorf("%d sends and the error %v; want %d, and an error that leaves a doubt", sends.Load(), err, c.sends)
 			}
 		})
+	}
+}
+
+func TestNoConnectionIsSharedAtAServerThatOffersHTTP2(t *testing.T) {
+	server, _ := lossyServer(t, true)
+	res, err := (&http.Client{Transport: sendonce.NewTransport(settingsOf(server))}).Post(server.URL, "text/plain", strings.NewReader("mail"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer res.Body.Close()
+	if res.ProtoMajor != 1 {
+		t.Errorf("the request went over %s", res.Proto)
 	}
 }
 

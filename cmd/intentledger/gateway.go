@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime/debug"
+	"runtime"
 	"strings"
 	"time"
 
@@ -78,9 +78,9 @@ func runGateway(ctx context.Context, args []string) error {
 		return err
 	}
 	fmt.Print("The gateway listens at ", base, "\n", config.Describe(base))
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(600) // The live heap is a few megabytes, so by default it would be collected all the time.
-	}
+	// The live heap is a few megabytes, so it would be collected all the time. A higher GOGC would multiply large bodies too.
+	ballast := make([]byte, 32<<20) // Its pages are never touched.
+	defer runtime.KeepAlive(ballast)
 	return g.Serve(ctx, listener, ledger)
 }
 

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,9 +15,6 @@ import (
 	"intentledger/internal/tools/rules"
 )
 
-// maxAnswer bounds the body of a protected call's answer, which is held until the ledger has its outcome.
-const maxAnswer = 16 << 20
-
 // answer is what came of one request to an API: a response, or else an error. It is a rules.Answer.
 type answer struct {
 	status    int // 0 for a record that a search or a person gave.
@@ -28,6 +24,7 @@ type answer struct {
 	err       error
 
 	parsed jsondoc.Readings
+	room   *rules.Metered // That of its body, if it has just come.
 }
 
 // send makes a request once, and follows no redirect. header has the agent's own, if it is the agent's call.
@@ -43,11 +40,17 @@ func (g *Gateway) send(ctx context.Context, to *api, q *request, header http.Hea
 		return &answer{err: err}
 	}
 	defer res.Body.Close()
-	body, err := readAll(io.LimitReader(res.Body, maxAnswer+1), res.ContentLength)
-	if err == nil && len(body) > maxAnswer {
-		err = errors.New("the answer is over 16 MiB")
+	a := &answer{status: res.StatusCode, header: res.Header, room: g.answers.Meter(ctx, res.Body, res.ContentLength)}
+	a.body, a.err = a.room.ReadAll()
+	return a
+}
+
+// heldDuring gives an answer's room back when ctx ends.
+func (a *answer) heldDuring(ctx context.Context) *answer {
+	if a.room != nil {
+		context.AfterFunc(ctx, a.room.Release)
 	}
-	return &answer{status: res.StatusCode, header: res.Header, body: body, err: err}
+	return a
 }
 
 // readAll takes the length that the sender stated, or -1.
@@ -59,22 +62,15 @@ func readAll(r io.Reader, length int64) ([]byte, error) {
 
 func isSuccess(status int) bool { return status/100 == 2 || status == http.StatusSeeOther }
 
-var errUnauthorized = errors.New("the API does not accept the credentials (HTTP 401)")
-
-// NeverRan can go by a status only because the request was sent once.
+// NeverRan goes by the status even if the body was cut short.
 func (a *answer) NeverRan() error {
-	switch {
-	case errors.Is(a.err, sendonce.ErrNotSent):
-		return a.err
-	case a.err != nil:
-		return nil
-	case a.status == http.StatusTooManyRequests:
-		return rules.ErrTooManyRequests
-	case a.status == http.StatusUnauthorized:
-		return errUnauthorized
+	if a.status != 0 {
+		return rules.TurnedAway(a.status, nil)
 	}
-	return nil
+	return rules.TurnedAway(0, a.err)
 }
+
+func (a *answer) IsRefusal() bool { return rules.IsRefusal(a.status) }
 
 func (a *answer) Failed() bool { return a.err != nil || a.status != 0 && !isSuccess(a.status) }
 

@@ -210,12 +210,12 @@ func (d duties) Search(ctx context.Context, claim *client.Claim) (rules.Answer, 
 	if err != nil {
 		return nil, err
 	}
-	return d.send(ctx, d.api, q, d.api.accountHeaders(storedRequest(claim))), nil
+	return d.send(ctx, d.api, q, d.api.accountHeaders(storedRequest(claim))).heldDuring(ctx), nil
 }
 
 func (d duties) Repeat(ctx context.Context, claim *client.Claim) (rules.Answer, error) {
 	r, call := d.api.routeOf(claim) // check has found it.
-	return d.send(ctx, d.api, call, http.Header{}, r.withToken(claim.Token)...), nil
+	return d.send(ctx, d.api, call, http.Header{}, r.withToken(claim.Token)...).heldDuring(ctx), nil
 }
 
 func (r *route) withToken(token string) []placed {
@@ -250,5 +250,5 @@ func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, _ err
 	if err != nil {
 		return 0, err
 	}
-	return 0, r.Cancel.Read(d.send(ctx, d.api, q, d.api.accountHeaders(call)), d.api.Throttled)
+	return 0, r.Cancel.Read(d.send(ctx, d.api, q, d.api.accountHeaders(call)).heldDuring(ctx), d.api.Throttled)
 }

@@ -33,8 +33,6 @@ const (
 	room, leastRoom = 512 << 20, 32 << 10
 	// bodyTime is how long an agent may take to send a protected request's body, which holds room meanwhile.
 	bodyTime = 30 * time.Second
-	// idleTime is below that of common servers. A request that crosses a server's close would be in doubt.
-	idleTime = 1500 * time.Millisecond
 )
 
 // Gateway serves one file.
@@ -46,6 +44,7 @@ type Gateway struct {
 	once     *sendonce.Transport
 	reads    *http.Transport
 	room     *semaphore.Weighted
+	answers  *rules.Room
 	servers  map[string]*mcpproxy.Endpoint
 
 	ledger       *client.Client // Set by Serve.
@@ -55,21 +54,17 @@ type Gateway struct {
 // New reaches the file's MCP servers, and checks it against their tools. ctx bounds only that.
 // With no keys, the gateway must listen on loopback. The caller must Close it.
 func New(ctx context.Context, c *Config, keys []string, log *slog.Logger) (*Gateway, error) {
-	// No proxy is taken from the environment, so that requests go only to the file's hosts.
-	base := &http.Transport{
-		DialContext: (&net.Dialer{Timeout: 10 * time.Second}).DialContext, TLSHandshakeTimeout: 10 * time.Second, ForceAttemptHTTP2: true,
-		MaxIdleConnsPerHost: 1024, IdleConnTimeout: idleTime,
-	}
+	base := rules.NewTransport()
 	g := &Gateway{
 		config: c, log: log, warnings: &rate.Sometimes{First: 10, Interval: time.Second}, once: sendonce.NewTransport(base), reads: base,
-		room: semaphore.NewWeighted(room), servers: map[string]*mcpproxy.Endpoint{}, providersSet: make(chan struct{}),
+		room: semaphore.NewWeighted(room), answers: rules.NewRoom(), servers: map[string]*mcpproxy.Endpoint{}, providersSet: make(chan struct{}),
 	}
 	g.reads.ResponseHeaderTimeout = c.Timeout.Duration
 	for _, key := range keys {
 		g.keys = append(g.keys, sha256.Sum256([]byte(key)))
 	}
 	for _, name := range rules.Sorted(c.servers) {
-		server, err := mcpproxy.NewEndpoint(ctx, c.servers[name], log.With("mcp", name))
+		server, err := mcpproxy.NewEndpoint(ctx, c.servers[name], g.answers, log.With("mcp", name))
 		if err != nil {
 			g.Close()
 			return nil, fmt.Errorf("mcp.%s: %w", name, err)

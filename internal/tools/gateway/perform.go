@@ -60,7 +60,7 @@ func (c *call) perform(agent context.Context) *reply {
 		defer deadline.Reset(patience)
 		header := make(http.Header, len(c.header)+1)
 		copyHeaders(header, c.header)
-		c.answer = c.send(ctx, c.route.api, c.request, header, c.route.withToken(c.token)...)
+		c.answer = c.send(ctx, c.route.api, c.request, header, c.route.withToken(c.token)...).heldDuring(agent)
 		return c.route.Conclude(c.answer, grant, c.log)
 	}
 	effect, err := c.obtain(ctx)

@@ -3,9 +3,11 @@ package mcpproxy
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -16,6 +18,7 @@ type answer struct {
 	tool   string
 	result *mcp.CallToolResult
 	err    error
+	status int // Over HTTP.
 	// neverRan is set, along with err, if it is certain that the tool did nothing. It says why.
 	neverRan error
 	// fields are those that a receipt has beside its result.
@@ -23,6 +26,18 @@ type answer struct {
 }
 
 func (a answer) NeverRan() error { return a.neverRan }
+
+// IsRefusal is also true of a request that the protocol calls bad, and of a tool that has stopped to ask.
+func (a answer) IsRefusal() bool {
+	wire := upstreamError(a.err)
+	isBadRequest := wire != nil && slices.Contains([]int64{jsonrpc.CodeParseError, jsonrpc.CodeInvalidRequest, jsonrpc.CodeMethodNotFound, jsonrpc.CodeInvalidParams}, wire.Code)
+	return isBadRequest || a.asks() || rules.IsRefusal(a.status)
+}
+
+func (a answer) asks() bool {
+	wire := upstreamError(a.err)
+	return errors.Is(a.err, errNeedsInput) || wire != nil && (wire.Code == mcp.CodeURLElicitationRequired || wire.Code == mcp.CodeMissingRequiredClientCapabilities)
+}
 
 func (a answer) Unread() error {
 	if a.err != nil {

@@ -40,8 +40,7 @@ func (p *Proxy) listUpstream(ctx context.Context) (*catalog, error) {
 }
 
 func (p *Proxy) readCatalog(ctx context.Context) (*catalog, error) {
-	ctx, delivery := withDelivery(ctx)
-	delivery.isListing = true
+	ctx, delivery := withDelivery(ctx, listsTools)
 	now := &catalog{tools: map[string]*mcp.Tool{}, schemas: map[string]*jsonschema.Resolved{}}
 	for t, err := range p.upstream.Tools(ctx, nil) {
 		if err != nil {

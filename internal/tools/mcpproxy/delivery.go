@@ -1,113 +1,94 @@
 package mcpproxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"sync"
 
-	"intentledger/client/sendonce"
-	"intentledger/internal/tools/rules"
+	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 )
 
-// delivery follows the HTTP requests of one tool call, to learn whether the tool can have run.
-// The MCP SDK's errors do not say.
+// The methods whose requests are followed.
+const callsTool, listsTools = "tools/call", "tools/list"
+
+var errSessionEnded = errors.New("the proxy's session at the server has ended")
+
+// delivery follows one call's requests to the upstream, to learn whether the tool can have run, and what it answered.
+// The MCP SDK's errors do not say, and it drops the answers of all calls when their session ends.
 type delivery struct {
-	isListing bool // The requests are for the list of tools, and call none.
+	method string
 
 	mu       sync.Mutex
-	mayRun   int   // POSTs that are under way, or that were not turned away.
-	rejected error // Why the last one that was turned away was.
+	mayRun   int       // Requests that are under way, or that were not turned away.
+	rejected error     // Why the last one that was turned away was.
+	status   int       // Of the last answer over HTTP.
+	last     *incoming // That answer, if it had a 2xx.
+}
+
+// incoming is an answer over HTTP.
+type incoming struct {
+	done     chan struct{}     // Closed once it has come, or never will.
+	response *jsonrpc.Response // Set by then, if it has.
 }
 
 type deliveryKey struct{}
 
-func withDelivery(ctx context.Context) (context.Context, *delivery) {
-	d := new(delivery)
+func withDelivery(ctx context.Context, method string) (context.Context, *delivery) {
+	d := &delivery{method: method}
 	return context.WithValue(ctx, deliveryKey{}, d), d
 }
 
-// neverRan returns why the call did not reach the tool, or nil if it may have.
-func (d *delivery) neverRan() error {
+// beginDelivery is for a request that is about to be written. One that nobody follows gets a delivery of its own.
+func beginDelivery(ctx context.Context, method string) *delivery {
+	d, followed := ctx.Value(deliveryKey{}).(*delivery)
+	if !followed || d.method != method {
+		d = &delivery{method: method}
+	}
+	d.update(func() { d.mayRun, d.status, d.last = d.mayRun+1, 0, nil })
+	return d
+}
+
+func (d *delivery) update(change func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.mayRun > 0 {
-		return nil
-	}
-	return d.rejected
+	change()
+}
+
+func (d *delivery) turnedAway(why error) { d.update(func() { d.mayRun, d.rejected = d.mayRun-1, why }) }
+
+// neverRan returns why a call that has failed did not reach the tool, or nil if it may have.
+func (d *delivery) neverRan() (why error) {
+	d.update(func() {
+		if d.mayRun == 0 {
+			why = cmp.Or(d.rejected, errSessionEnded)
+		}
+	})
+	return why
 }
 
 // explain prefers the reason why a request was turned away to the MCP SDK's error.
-func (d *delivery) explain(err error) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.rejected != nil {
-		return d.rejected
-	}
-	return fmt.Errorf("the server's tools could not be listed: %w", withoutURL(err))
+func (d *delivery) explain(err error) (why error) {
+	d.update(func() { why = d.rejected })
+	return cmp.Or(why, fmt.Errorf("the server's tools could not be listed: %w", withoutURL(err)))
 }
 
-func (d *delivery) begin() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.mayRun++
+func (d *delivery) lastStatus() (status int) {
+	d.update(func() { status = d.status })
+	return status
 }
 
-func (d *delivery) turnedAway(why error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.mayRun--
-	d.rejected = why
-}
-
-// httpTransport adds the configured headers, sends each request once, and keeps its call's delivery.
-type httpTransport struct {
-	headers map[string]rules.Template
-	once    *sendonce.Transport
-}
-
-func (t httpTransport) RoundTrip(req *http.Request) (*http.Response, error) {
-	req = req.Clone(req.Context())
-	for name, value := range t.headers {
-		req.Header.Set(name, value.String())
-	}
-	d, followed := req.Context().Value(deliveryKey{}).(*delivery)
-	if !followed || req.Method != http.MethodPost {
-		return t.once.RoundTrip(req)
-	}
-	d.begin()
-	res, err := t.once.RoundTrip(req)
-	if err == nil && d.sessionExpired(req, res) {
-		d.turnedAway(fmt.Errorf("the proxy's session at the server has expired (HTTP %d)", res.StatusCode))
-		// The MCP SDK ends its session only for a 404 with no JSON-RPC error in it.
-		_ = res.Body.Close()
-		res.StatusCode, res.Body = http.StatusNotFound, http.NoBody
-	} else if why := rejection(res, err); why != nil {
-		d.turnedAway(why)
-	}
-	return res, err
-}
-
-// sessionExpired allows for servers that answer 400 to a session they have forgotten. That status
-// could also be a tool's own failure, so it counts only for a request that calls no tool.
-func (d *delivery) sessionExpired(req *http.Request, res *http.Response) bool {
-	unknown := res.StatusCode == http.StatusNotFound || res.StatusCode == http.StatusBadRequest && d.isListing
-	return unknown && req.Header.Get("Mcp-Session-Id") != ""
-}
-
-// rejection returns nil unless a request was turned away before any tool saw it. These statuses
-// show that only because the request was sent once: a tool's own failure comes with status 200.
-func rejection(res *http.Response, err error) error {
-	switch {
-	case errors.Is(err, sendonce.ErrNotSent):
-		return fmt.Errorf("the server could not be reached: %w", err)
-	case err != nil:
+// awaitResponse returns the upstream's answer, if one has come over HTTP or is on its way.
+func (d *delivery) awaitResponse(ctx context.Context) *jsonrpc.Response {
+	var last *incoming
+	if d.update(func() { last = d.last }); last == nil {
 		return nil
-	case res.StatusCode == http.StatusTooManyRequests:
-		return rules.ErrTooManyRequests
-	case res.StatusCode == http.StatusUnauthorized:
-		return errors.New("the server does not accept the proxy's credentials (HTTP 401)")
 	}
-	return nil
+	select {
+	case <-last.done:
+		return last.response
+	case <-ctx.Done():
+		return nil
+	}
 }

@@ -59,7 +59,8 @@ type Endpoint struct {
 type proxyKey struct{}
 
 // NewEndpoint is as Connect. The caller must Close the endpoint.
-func NewEndpoint(ctx context.Context, c *Config, log *slog.Logger) (*Endpoint, error) {
+func NewEndpoint(ctx context.Context, c *Config, room *rules.Room, log *slog.Logger) (*Endpoint, error) {
+	c.room = room
 	first, err := Connect(ctx, c, nil, log)
 	if err != nil {
 		return nil, err

@@ -23,6 +23,9 @@ type pipeConn struct{ mcp.Connection }
 
 // Write leaves at most one write behind, since those that wait for their turn end with their contexts.
 func (c pipeConn) Write(ctx context.Context, msg jsonrpc.Message) error {
+	if sent, isRequest := msg.(*jsonrpc.Request); isRequest {
+		beginDelivery(ctx, sent.Method)
+	}
 	written := make(chan error, 1)
 	go func() { written <- c.Connection.Write(ctx, msg) }()
 	select {

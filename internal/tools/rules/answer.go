@@ -12,6 +12,8 @@ import (
 type Answer interface {
 	// NeverRan says why, if it is certain that the request did nothing.
 	NeverRan() error
+	// IsRefusal reports that the server has said no, as with a 4xx or a redirect. Only a rule can say that it did nothing.
+	IsRefusal() bool
 	// Failed reports an answer that is no success, whatever it matches.
 	Failed() bool
 	// Meets never takes a timeout or a broken connection for an answer.
@@ -27,9 +29,6 @@ type Answer interface {
 	// Unread is the error of an answer that matches no outcome, or several. It goes to the log, so it has no content.
 	Unread() error
 }
-
-// ErrTooManyRequests is why a request that was answered with HTTP 429 never ran.
-var ErrTooManyRequests = errors.New("the server is taking too many requests (HTTP 429)")
 
 var errUnclear = errors.New("the answer shows neither success nor a decline")
 

@@ -1,0 +1,74 @@
+package mcpproxy
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"sync"
+
+	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
+)
+
+// An eventSieve reads the server-sent events that answer one call. It notes the call's response, and
+// drops any event that is no JSON-RPC message, such as one that was cut short.
+type eventSieve struct {
+	lines  *bufio.Reader
+	body   io.Closer
+	id     jsonrpc.ID
+	answer *incoming
+	ended  sync.Once
+
+	sound []byte // What has yet to be handed on.
+	err   error  // What comes after that.
+}
+
+func newEventSieve(events io.Reader, body io.Closer, id jsonrpc.ID, answer *incoming) *eventSieve {
+	return &eventSieve{lines: bufio.NewReader(events), body: body, id: id, answer: answer}
+}
+
+func (s *eventSieve) Read(into []byte) (int, error) {
+	for len(s.sound) == 0 {
+		if s.err != nil {
+			return 0, s.err
+		}
+		s.sound = s.nextEvent()
+	}
+	n := copy(into, s.sound)
+	s.sound = s.sound[n:]
+	return n, nil
+}
+
+// nextEvent returns nil for one that is dropped.
+func (s *eventSieve) nextEvent() (event []byte) {
+	var data []byte
+	for line := []byte("?"); len(line) > 0 && s.err == nil; {
+		line, s.err = s.lines.ReadBytes('\n')
+		line = bytes.TrimRight(line, "\r\n")
+		event = append(append(event, line...), '\n')
+		if value, isData := bytes.CutPrefix(line, []byte("data:")); isData {
+			data = append(append(data, value...), '\n')
+		}
+	}
+	if data = bytes.TrimSpace(data); len(data) > 0 {
+		message, err := jsonrpc.DecodeMessage(data)
+		if err != nil {
+			return nil
+		}
+		if response, isResponse := message.(*jsonrpc.Response); isResponse && response.ID == s.id {
+			s.end(response)
+		}
+	}
+	return append(event, '\n')
+}
+
+func (s *eventSieve) end(response *jsonrpc.Response) {
+	s.ended.Do(func() {
+		s.answer.response = response
+		close(s.answer.done)
+	})
+}
+
+func (s *eventSieve) Close() error {
+	s.end(nil)
+	return s.body.Close()
+}
