@@ -25,7 +25,7 @@ MIB = 1 << 20
 class Faults:
     KINDS = """
         crash term crash_most crash_all reboot all_reboot
-        freeze freeze_all stutter starve
+        freeze freeze_all long_outage stutter starve
         cut_off cut_link cut_all mute deaf split flap slow_links
         lossy lossy_all unreachable
         slow_drives hang hang_all failing_drives
@@ -154,6 +154,12 @@ class Faults:
         with self.frozen(*nodes):
             time.sleep(0.1)  # The signal takes a moment to reach every thread.
             self.outage()
+
+    def long_outage(self, *nodes: Node) -> None:
+        """Outlasts every client's patience. The rest go on taking requests, which may land afterwards."""
+        with self.frozen(*nodes[: len(nodes) // 2 + 1]):
+            time.sleep(0.1)
+            self.outage(45) if len(nodes) == self.replicas else time.sleep(45)
 
     def stutter(self, *nodes: Node) -> None:
         for _ in range(8):
