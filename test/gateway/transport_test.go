@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -90,9 +91,9 @@ func newOffice(t *testing.T, fileKeys, toolKeys string, env ...string) *office {
 	server := httptest.NewServer(o)
 	t.Cleanup(server.Close)
 	// Go exempts only localhost, so spelled, from a proxy.
-	file := fmt.Sprintf(`{%s "mcp": {"office": {"upstream": {"url": %q}, "task": "%s-{args.mail}", "providers": {%[3]q: {"if_unknown": "assume_done"}},
+	file := fmt.Sprintf(`{%s "mcp": {"office": {"upstream": {"url": %q}, "task": "{env.JOB}-{args.mail}", "providers": {%q: {"if_unknown": "assume_done"}},
 		"tools": {"send": {%s "provider": %[3]q, "kind": "mail", "done": [{"text": "^sent"}]}}}}}`, fileKeys, strings.Replace(server.URL, "127.0.0.1", "LOCALHOST", 1), o.name, toolKeys)
-	o.gateway = startGateway(t, clusterAddrs(t), saved(t, file), env)
+	o.gateway = startGateway(t, clusterAddrs(t), saved(t, file), append(env, "JOB="+o.name))
 	o.awaitSession()
 	return o
 }
@@ -171,4 +172,31 @@ func TestMCPCallsGoThroughNoProxy(t *testing.T) {
 	proxy := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the proxy got a request") }))
 	t.Cleanup(proxy.Close)
 	newOffice(t, "", "", "HTTP_PROXY="+proxy.URL).expect("one", "", `"sent"`)
+}
+
+func TestNoMCPMessageEndsTheGateway(t *testing.T) {
+	o := newOffice(t, "", "")
+	o.mails.Store("deep", mailCall(func(w http.ResponseWriter, result string) {
+		asJSON(w, strings.Replace(result, "sent", strings.Repeat("[", 3_000_000), 1))
+	}))
+	o.expect("deep", "", `nobody knows`)
+	for i, loop := range []string{`"$ref": "#"`, `"$ref": "#/$defs/a", "$defs": {"a": {"allOf": [{"$ref": "#/$defs/a"}]}}`, `"$anchor": "a", "not": {"$ref": "#a"}`} {
+		o.schema.Store(`{"type": "object", ` + loop + `}`)
+		o.expect(fmt.Sprint(i), "", `"sent"`)
+	}
+	o.schema.Store(`{"type": "object", "properties": {"mail": {}, "text": {"$ref": "#"}}}`) // This one descends, so it is used.
+	o.expect("checked", "", `do not fit the tool's schema`)
+}
+
+func TestAToolMayReadItsTaskFromAHeader(t *testing.T) {
+	o := newOffice(t, "", `"task": "{env.JOB}-{header.X-Mail}",`)
+	o.expect("one", "Sorry", `"sent"`)
+	o.expect("one", "Our apologies", `you already have this instead`)
+}
+
+func TestShutdownWaitsForAnMCPCallThatOutlastsAnyRESTCall(t *testing.T) {
+	o := newOffice(t, `"wait": "1ms", "timeout": "1ms",`, "")
+	defer o.hold("slow", func(http.ResponseWriter, string) {}, asJSON)()
+	_ = o.gateway.Process.Signal(syscall.SIGTERM)
+	time.Sleep(5 * time.Second) // A REST request would have had 4.
 }

@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/client"
 )
 
 // These tests are about whose record a check finds, or a cancel undoes.
@@ -155,4 +158,92 @@ func TestACancelOfACallWhoseGatewayDied(t *testing.T) {
 	}
 	w.expect(line, ``, `204`)
 	w.expect(line, ``, `204 repeated`)
+}
+
+// byRoom is a diary that is searched by a field which no two visits share. Its argument has further keys of the route.
+func byRoom(more string) string {
+	check := strings.Replace(search, `reference={token}"`, `room={body.room}", "unique": true`, 1)
+	return `"late_call_bound": "300ms", "routes": {"POST /tickets": {"subject": "{body.guest}", ` + check + `, ` + deletes + more + `}}`
+}
+
+func TestAnotherTasksRecordIsNotAdopted(t *testing.T) {
+	for name, c := range map[string]struct {
+		more, body, want string
+		status           int
+	}{
+		"the API says that it is taken":     {"", `{"guest": "bob", "room": "7"}`, `409 declined`, 409},
+		"no answer, and another guest":      {"", `{"guest": "bob", "room": "7"}`, `504 unknown`, 500},
+		"no answer, and no guest on record": {"", `{"guest": "bob", "room": "8"}`, `504 unknown`, 500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, byRoom(c.more), `"wait": "2s",`)
+			w.expect("POST /tickets", `{"guest": "ann", "room": "7"}`, `201 done`, "Intentledger-Task", w.name+"-first")
+			w.mu.Lock()
+			w.rows = append(w.rows, object{"room": "8"})
+			w.mu.Unlock()
+			w.onNext(answering(c.status, ""))
+			if w.expect("POST /tickets", c.body, c.want); c.want == `504 unknown` {
+				w.awaitLog("whose record")
+			}
+		})
+	}
+}
+
+func TestAnOwnRecordIsAdoptedThoughTheAPIRespellsIt(t *testing.T) {
+	w := newWorld(t, byRoom(""))
+	w.onNext(func(to http.ResponseWriter, act func() object) {
+		row := act()
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		row["guest"], row["at"], row["price"], row["tags"], row["owner"] = "ANN", "2030-05-03T08:00:00Z", "12.50", []string{"new", "b", "a"}, object{"id": 1}
+		to.WriteHeader(http.StatusBadGateway)
+	})
+	w.expect("POST /tickets", `{"guest": "ann", "room": "7", "at": "2030-05-03T10:00:00+02:00", "price": 12.5, "tags": ["a", "b"], "owner": "me"}`, `200 done`)
+}
+
+func TestARecheckByAUniqueFieldCancelsNothing(t *testing.T) {
+	for guest, isListed := range map[string]bool{"bob": false, "ann": true} {
+		t.Run(guest, func(t *testing.T) {
+			w := newWorld(t, byRoom(""))
+			w.onNext(answering(500, ""))
+			w.expect("POST /tickets", `{"guest": "ann", "room": "7"}`, `502 refused`)
+			w.expect("POST /tickets", `{"guest": "`+guest+`", "room": "7"}`, `201 done`, "Intentledger-Task", w.name+"-second")
+			ledger, before := connect(t, clusterAddrs(t)), len(w.tenantsOf(http.MethodGet))
+			for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+				task, _ := ledger.GetTask(t.Context(), w.name)
+				listed := slices.ContainsFunc(task.GetOpen(), func(c *client.Claim) bool { return c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE })
+				if w.expectRows(1); listed && isListed || !listed && !isListed && len(w.tenantsOf(http.MethodGet)) >= before+2 {
+					return
+				} else if time.Now().After(deadline) {
+					t.Fatalf("the first task has %v", task.GetOpen())
+				}
+			}
+		})
+	}
+}
+
+func TestAnotherAccountsRequestIsNoRepeat(t *testing.T) {
+	w := newWorld(t, `"pass_headers": ["X-Worker"], "routes": {"POST /send": {"subject": "receipt"}}`)
+	w.expect("POST /send", `{}`, `201 done`, "Authorization", "north", "X-Dry-Run", "true", "X-Worker", "1", "Idempotency-Key", "1")
+	w.expect("POST /send", `{}`, `201 repeated`, "Authorization", "north", "X-Dry-Run", "true", "X-Worker", "2", "X-Retry-Count", "1")
+	w.expect("POST /send", `{}`, `409 refused .*headers Authorization\..*pass_headers."}`, "Authorization", "south", "X-Dry-Run", "true")
+	w.expect("POST /send", `{}`, `409 refused .*headers X-Dry-Run\.`, "Authorization", "north")
+}
+
+func TestAStoredHeaderKeepsItsBytes(t *testing.T) {
+	const inLatin1 = "M\xfcller"
+	w := newWorld(t, `"store_headers": ["X-Tenant"], `+tickets(""))
+	w.onNext(failAfterActing)
+	w.expect("POST /tickets", `{"case": 1}`, `200 done`, "X-Tenant", inLatin1)
+	w.expect("POST /tickets", `{"case": 1}`, `200 repeated`, "X-Tenant", inLatin1)
+	if got := w.tenantsOf(http.MethodGet); got[0] != inLatin1 {
+		t.Errorf("the search went to %q", got)
+	}
+}
+
+func TestNamesThatDifferInCaseAreToldApartInTheTokensPlace(t *testing.T) {
+	w := newWorld(t, `"routes": {"POST /send": {"subject": "{header.Idempotency-Key}", `+keyed+`}}`)
+	w.expect("POST /send", `{}`, `201 done`, "Idempotency-Key", "aB")
+	w.expect("POST /send", `{}`, `201 repeated`, "Idempotency-Key", "aB")
+	w.expect("POST /send", `{}`, `409 refused`, "Idempotency-Key", "Ab")
 }

@@ -123,6 +123,7 @@ func wrappedDecline(w *world, c *cards) {
 }
 
 func pendingRecord(w *world, _ *cards) {
+	w.start().expect(harbour("Quayside", object{"price": 300}), "ok")
 	w.set("tools.pay.needs", "")
 	w.set("providers.cards.check.pending", `[{"path": "status", "equals": "processing"}]`)
 	w.answeredWith(`"error": {"code": -32603, "message": "timed out"}`, true)

@@ -30,6 +30,9 @@ func TestProxyRecordsMoneyAsTheFileStatesIt(t *testing.T) {
 		"a repeated release is handed the first":   repeatedRelease,
 		"a capture has its hold's needs":           captureAfterChange,
 		"a hold and its open capture are one sale": cancelWithOpenCapture,
+		"a refund names a capture by its own id":   refundOfCapture,
+		"a cancel passes no outdated amount":       outdatedCancel,
+		"a hold for no booking is confirmed first": holdForNothing,
 		"a hold does not meet a deadline":          unpaidInTime,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -235,4 +238,28 @@ func captureAfterOwnRefund(w *world, _ *bank) {
 	a.expect(capture(42050), "ok")
 	a.expect(tool("refund", object{"id": "P1", "return_id": "R1", "cents": 2000}), "ok")
 	a.expect(capture(5000), "ok")
+}
+
+func refundOfCapture(w *world, _ *bank) {
+	mcp.AddTool(w.Server, &mcp.Tool{Name: "capture"}, answering(`{"id": "C1", "status": "succeeded"}`))
+	a := w.bookAndHold()
+	a.expect(tool("capture", object{"id": "P1", "cents": 42050}), "ok")
+	a.expect(tool("refund", object{"id": "C1", "cents": 2000, "return_id": "r"}), "ok")
+}
+
+func outdatedCancel(w *world, b *bank) {
+	w.set("tools.authorize.charged", `"{result.total}"`)
+	w.set("providers.bank.cancel.arguments.cents", `"{args.cents}"`)
+	mcp.AddTool(w.Server, &mcp.Tool{Name: "authorize"}, answering(`{"id": "P1", "status": "succeeded", "total": 50900}`))
+	w.bookAndHold().expect(tool("reverse", object{"id": "P1", "cents": 50000}), "error: Not done: .*It stands")
+	b.agrees(w, 0, 0, "HOLD 0 50900 eur")
+}
+
+// The booking may have failed at a proxy that could not reach the ledger.
+func holdForNothing(w *world, b *bank) {
+	w.set("tools.authorize.needs", "")
+	hold := object{"guest": "ann", "cents": 50000}
+	hold["despite"] = w.start().expect(tool("authorize", hold), `error: Not done: no booking stands.*"despite": "(\w+)"`)
+	w.start().expect(tool("authorize", hold), "ok")
+	b.agrees(w, 0, 50000, "HOLD 0 50000 eur")
 }

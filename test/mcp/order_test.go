@@ -113,6 +113,7 @@ func failureInAnotherTask(w *world, c *cards) {
 	w.set("task", `"{env.TRIP_ID}/{args.guest}"`)
 	w.set("tools.summit_reserve", "")
 	w.set("tools.pay.needs", "")
+	w.start().expect(harbour("Quayside", object{"guest": "bo", "price": 300}), "ok")
 	w.match(w.together(harbour("Full"), pay(object{"guest": "bo"}), pay()), "error: sold out", "ok", withheld)
 	c.hold(w, 30100)
 }

@@ -2,9 +2,9 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 
@@ -42,6 +42,8 @@ func (g *Gateway) send(ctx context.Context, to *api, q *request, header http.Hea
 	defer res.Body.Close()
 	a := &answer{status: res.StatusCode, header: res.Header, room: g.answers.Meter(ctx, res.Body, res.ContentLength)}
 	a.body, a.err = a.room.ReadAll()
+	a.body = to.maskBody(a.body)
+	to.maskHeaders(a.header)
 	return a
 }
 
@@ -53,14 +55,9 @@ func (a *answer) heldDuring(ctx context.Context) *answer {
 	return a
 }
 
-// readAll takes the length that the sender stated, or -1.
-func readAll(r io.Reader, length int64) ([]byte, error) {
-	buffer := bytes.NewBuffer(make([]byte, 0, min(max(length, 0), jsondoc.MaxPayload)+bytes.MinRead))
-	_, err := buffer.ReadFrom(r)
-	return buffer.Bytes(), err
+func isSuccess(status int) bool {
+	return status/100 == 2 || status == http.StatusFound || status == http.StatusSeeOther
 }
-
-func isSuccess(status int) bool { return status/100 == 2 || status == http.StatusSeeOther }
 
 // NeverRan goes by the status even if the body was cut short.
 func (a *answer) NeverRan() error {
@@ -85,7 +82,10 @@ func (a *answer) Meets(m rules.Matcher) bool {
 	return a.err == nil && fits && m.MatchContent(a)
 }
 
-func (a *answer) MeetsNegative(m rules.Matcher) bool { return a.Meets(m) }
+// MeetsNegative is false for an answer from a cache, which may be from before the call.
+func (a *answer) MeetsNegative(m rules.Matcher) bool {
+	return a.Meets(m) && cmp.Or(a.header.Get("Age"), "0") == "0"
+}
 
 func (a *answer) Text() string { return string(a.body) }
 
@@ -136,32 +136,39 @@ type envelope struct {
 }
 
 // storedHeaders are all that a repeat is given. Others may hold a session or a key.
-var storedHeaders = []string{"Content-Type", "Location", "Etag", "X-Message-Id"}
+var storedHeaders = []string{"Content-Type", "Location", "Content-Location", "Operation-Location", "Etag", "X-Message-Id"}
 
 // Receipt would rather lose the large fields of an answer than its commit.
 func (a *answer) Receipt() []byte {
-	if whole := a.wrapped(); len(whole) <= jsondoc.MaxPayload {
-		return whole
+	if len(a.body) <= jsondoc.MaxPayload {
+		if whole := a.wrapped(); len(whole) <= jsondoc.MaxPayload {
+			return whole
+		}
 	}
 	const smallField, allFields = 1 << 10, 64 << 10
-	fields, _ := jsondoc.At(a.Document(), "").(jsondoc.Object)
+	fields := jsondoc.Fields(a.body)
 	small, size := jsondoc.Object{}, 0
 	for _, name := range rules.Sorted(fields) {
-		if n := len(name) + len(jsondoc.Encode(fields[name])); n <= smallField && size+n <= allFields {
+		if n := len(name) + len(fields[name]); n <= smallField && size+n <= allFields {
 			small[name], size = fields[name], size+n
 		}
 	}
-	return (&answer{status: a.status, body: jsondoc.Encode(small), shortened: true}).wrapped()
+	short := (&answer{status: a.status, header: a.header, body: jsondoc.Encode(small), shortened: true}).wrapped()
+	if fields == nil && len(short)+len(rawMark)+len(a.body) <= jsondoc.MaxPayload {
+		return slices.Concat(short, rawMark, a.body)
+	}
+	return short
 }
 
 func (a *answer) wrapped() []byte {
+	const longestHeader = 16 << 10
 	e := envelope{Status: a.status, Headers: map[string]string{}, Shortened: a.shortened}
 	for _, name := range storedHeaders {
-		if value := a.header.Get(name); value != "" {
+		if value := a.header.Get(name); value != "" && len(value) <= longestHeader {
 			e.Headers[name] = value
 		}
 	}
-	if fields, isObject := bytes.CutPrefix(a.body, []byte("{")); isObject && bytes.HasPrefix(bytes.TrimSpace(fields), []byte(`"`)) && json.Valid(a.body) {
+	if fields, isObject := bytes.CutPrefix(a.body, []byte("{")); isObject && bytes.HasPrefix(bytes.TrimSpace(fields), []byte(`"`)) && jsondoc.Valid(a.body) {
 		return slices.Concat([]byte(receiptStart), jsondoc.Encode(e), []byte(","), fields)
 	}
 	e.Body = new(append([]byte{}, a.body...))
@@ -171,10 +178,17 @@ func (a *answer) wrapped() []byte {
 // stored is the inverse of Receipt. It also reads a receipt from a person or an SDK.
 func stored(receipt []byte) *answer {
 	var e envelope
-	wrapped, isWrapped := bytes.CutPrefix(receipt, []byte(receiptStart))
-	rest, err := json.Parse(wrapped, &e, 0)
-	if !isWrapped || err != nil {
+	text, raw, hasRaw := bytes.Cut(receipt, rawMark)
+	wrapped, isWrapped := bytes.CutPrefix(text, []byte(receiptStart))
+	if !isWrapped || !jsondoc.Valid(text) {
 		return &answer{body: receipt}
+	}
+	rest, err := json.Parse(wrapped, &e, 0)
+	if err != nil {
+		return &answer{body: receipt}
+	}
+	if hasRaw {
+		e.Body, e.Shortened = &raw, false
 	}
 	a := &answer{status: e.Status, header: http.Header{}, shortened: e.Shortened}
 	for name, value := range e.Headers {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/tools/jsondoc"
@@ -20,15 +19,12 @@ import (
 // call is one protected request in progress.
 type call struct {
 	*Gateway
+	rules.Sending[*answer]
 	route   *route
 	header  http.Header // The agent's.
 	request *request
 	step    client.Step
 	effect  client.Effect
-
-	askedForToken bool    // From then on a check may make the call, unless the ledger has voided its claim.
-	token         string  // Set once the call has one.
-	answer        *answer // Set once the API has been called.
 }
 
 // prepare works out the call's step and effect. It returns a *reply for a request that cannot have one.
@@ -50,7 +46,8 @@ func (c *call) prepare(ctx context.Context) error {
 		c.step, c.effect, err = r.Effect(values)
 	}
 	if err == nil {
-		err = c.takeOutOwnValues()
+		q.Digests = r.api.digestHeaders(c.step.Task, q.Unstored, c.header)
+		err = c.takeOutOwnValues(values)
 	}
 	if err != nil {
 		return refuseInput(err)
@@ -95,11 +92,18 @@ func (c *call) refuseLookalikes() error {
 	if token := c.route.Token; token != nil {
 		refs = append(slices.Clip(refs), token.part())
 	}
+	flat := map[string]url.Values{rules.FromQuery: pairs(c.request.Query), rules.FromBody: c.request.fields()}
 	for _, ref := range refs {
-		if ref.Source != rules.FromBody {
-			continue
+		var other string
+		if ref.Source == rules.FromBody {
+			other = jsondoc.Lookalike(c.request.document(), ref.Path)
 		}
-		if other := jsondoc.Lookalike(c.request.document(), ref.Path); other != "" {
+		for name := range flat[ref.Source] {
+			if name != ref.Path && strings.EqualFold(name, ref.Path) {
+				other = name
+			}
+		}
+		if other != "" {
 			return fmt.Errorf("the field %q could be taken for %q", other, ref.Path)
 		}
 	}
@@ -107,11 +111,11 @@ func (c *call) refuseLookalikes() error {
 }
 
 // takeOutOwnValues leaves the request as the ledger may store it.
-func (c *call) takeOutOwnValues() error {
+func (c *call) takeOutOwnValues(values rules.Scope) error {
 	r, q := c.route, c.request
 	for _, credential := range r.api.credentials {
-		if credential.source == rules.FromBody && q.Bytes != nil {
-			return q.canHold(credential.place)
+		if err := q.canHold(credential.place); err != nil && (q.Bytes != nil || q.JSON != nil) {
+			return err
 		}
 		q.remove(credential.place)
 	}
@@ -119,11 +123,17 @@ func (c *call) takeOutOwnValues() error {
 		if err := q.canHold(*r.Token); err != nil {
 			return err
 		}
+		if slices.Contains(r.namesOfCall(), r.Token.part()) {
+			q.Displaced = jsondoc.Scalar(values.Value(r.Token.part()))
+		}
 		q.remove(*r.Token)
 		q.TokenAt = r.Token.String()
 	}
 	fields, _ := q.document().(jsondoc.Object)
 	inBody := slices.Concat(rules.Sorted(fields), rules.Sorted(q.fields()))
+	if slices.Contains(inBody, methodField) {
+		return errOverridesMethod
+	}
 	for source, names := range map[string][]string{rules.FromQuery: rules.Sorted(pairs(q.Query)), rules.FromBody: inBody} {
 		if i := slices.IndexFunc(names, credentialName.MatchString); i >= 0 {
 			return fmt.Errorf("%s.%s looks like a credential, and the ledger would store it; give it under apis.%s.credentials in the gateway's file", source, names[i], r.api.name)
@@ -139,36 +149,4 @@ func (c *call) checkChores() error {
 		return err
 	}
 	return nil
-}
-
-// findSale aims a follow-up at the sale that its request names.
-func (c *call) findSale(ctx context.Context, values rules.Scope) error {
-	all, err := rules.Claims(ctx, c.ledger, c.step.Task)
-	if err != nil {
-		return c.refusal(err)
-	}
-	sales := slices.DeleteFunc(all, func(claim *client.Claim) bool {
-		wasMade := claim.CommitSeq > 0 || claim.State == v1.ClaimState_CLAIM_STATE_COMMITTED
-		if !wasMade || claim.Provider != c.route.Provider || len(claim.Amended) > 0 || !c.route.names(claim, values) {
-			return true
-		}
-		sale := storedRequest(claim)
-		return sale != nil && !c.route.api.hasStoredHeadersOf(sale, c.header)
-	})
-	if len(sales) != 1 {
-		return refuse(http.StatusConflict, "no_such_sale", "the request names %d of the sales that task %q has on record, and must name one. If a call's outcome is still unknown, repeat that call first.%s",
-			len(sales), c.step.Task, c.route.api.sameHeaders())
-	}
-	c.effect.Of, c.effect.Intent, c.effect.Budget = sales[0].Token, sales[0].Intent, sales[0].Budget
-	return nil
-}
-
-func (r *route) names(sale *client.Claim, request rules.Scope) bool {
-	values := rules.Scope{rules.FromToken: sale.Token, rules.FromResult: stored(sale.Receipt).Document()}
-	for where, template := range r.sale {
-		if wanted, err := template.Fill(values); err != nil || wanted != jsondoc.Scalar(request.Value(where.part())) {
-			return false
-		}
-	}
-	return true
 }

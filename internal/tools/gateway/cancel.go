@@ -23,8 +23,41 @@ func (a *api) cancelledBy(method string, segments []string) []*route {
 	return slices.DeleteFunc(slices.Clone(a.routes), func(r *route) bool { return r.Cancel == nil || !r.Cancel.pattern.matches(method, segments) })
 }
 
+// mayBeCancel reports a request that has all the fields of a route's cancel, and its fixed values, such as "status": "cancelled".
+// isMarked says that there are such values.
+func (r *route) mayBeCancel(q *request) (may, isMarked bool) {
+	given := q.values()
+	for where, value := range r.Cancel.sample().values() {
+		isFixed := !strings.Contains(value, placeholder)
+		if _, has := given[where]; isFixed && given[where] != value || !has && value != placeholder+rules.FromCancelKey {
+			return false, false
+		}
+		isMarked = isMarked || isFixed
+	}
+	return true, isMarked
+}
+
+// cancelOrCall takes a request whose method and path are those of a route, and of some cancels too. If it were made as a
+// call, the ledger would go on holding an effect that is gone. A follow-up is on record as what it is, so that does no harm.
+func (c *call) cancelOrCall(ctx context.Context, cancelled []*route) *reply {
+	whole, isMarked := *c.request, false
+	whole.parsed = nil // Its route has read only some fields.
+	cancelled = slices.DeleteFunc(cancelled, func(r *route) bool {
+		may, marked := r.mayBeCancel(&whole)
+		isMarked = isMarked || marked
+		return !may || c.route.IsFollowUp()
+	})
+	if len(cancelled) > 0 {
+		r := c.cancel(ctx, cancelled, &whole, c.header)
+		if namesNone := slices.Contains([]string{"no_such_effect", "invalid", "unknown_header"}, r.problem.Error); isMarked || !namesNone {
+			return r
+		}
+	}
+	return c.perform(ctx)
+}
+
 func (g *Gateway) cancel(ctx context.Context, routes []*route, q *request, header http.Header) *reply {
-	ctx, stop := context.WithTimeoutCause(ctx, g.config.Wait.Duration+slack, errNoAnswer)
+	ctx, stop := context.WithTimeoutCause(ctx, g.config.Wait.Duration+rules.Slack, rules.ErrNoAnswer)
 	defer stop()
 	u := routes[0].Cancel
 	task, err := u.taskOf(q, header)
@@ -38,21 +71,30 @@ func (g *Gateway) cancel(ctx context.Context, routes []*route, q *request, heade
 	if err := g.awaitProviders(ctx); err != nil {
 		return g.ledgerRefusal(task, err)
 	}
-	all, err := rules.AllClaims(ctx, g.ledger, task)
+	isNamed := func(effect *client.Claim) bool {
+		r, call := a.routeOf(effect)
+		return slices.Contains(routes, r) && effect.Receipt != nil && r.hasHeadersOfCancel(header, call, effect) && r.isCancelledBy(q, call, effect)
+	}
+	mayBeNamed := func(effect *client.Claim) bool {
+		if effect.State != v1.ClaimState_CLAIM_STATE_CLAIMED && effect.State != v1.ClaimState_CLAIM_STATE_IN_DOUBT {
+			return isNamed(effect)
+		}
+		r, _ := a.routeOf(effect)
+		return slices.Contains(routes, r)
+	}
+	found, err := g.claims(ctx, task, mayBeNamed)
+	if err == nil && !slices.ContainsFunc(found, isNamed) {
+		found, err = g.readTask(ctx, rules.AllClaims, task, mayBeNamed)
+	}
 	if err != nil {
 		return g.ledgerRefusal(task, err)
 	}
-	isUnsettled := false
-	for _, effect := range slices.Backward(all) {
-		switch r, call := a.routeOf(effect); {
-		case !slices.Contains(routes, r):
-		case effect.Receipt != nil && r.hasHeadersOfCancel(header, call, effect) && r.isCancelledBy(q, call, effect):
+	for _, effect := range slices.Backward(found) {
+		if r, _ := a.routeOf(effect); isNamed(effect) {
 			return g.undo(ctx, r, effect)
-		case effect.State == v1.ClaimState_CLAIM_STATE_CLAIMED, effect.State == v1.ClaimState_CLAIM_STATE_IN_DOUBT:
-			isUnsettled = true
 		}
 	}
-	if isUnsettled {
+	if len(found) > 0 {
 		return refuseForNow("unresolved", "task %q has a call whose outcome is not known yet, and this request may be its cancel. %s", task, repeatLater)
 	}
 	return refuse(http.StatusConflict, "no_such_effect", "task %q has nothing on record whose cancel is exactly this request, headers included. That is %q in the gateway's file.%s", task, u.Request, a.sameHeaders())
@@ -139,6 +181,9 @@ func (g *Gateway) undo(ctx context.Context, r *route, effect *client.Claim) *rep
 	if effect.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && effect.Ended {
 		return done
 	}
+	if r.IsFollowUp() { // The ledger would cancel its whole sale.
+		return refuse(http.StatusConflict, "kept", "a %s cannot be cancelled by itself, so it stands.", r.Purpose)
+	}
 	step := g.timed(client.Step{Task: effect.Task, Name: "cancel: " + client.CancelKey(effect)})
 	step.LeaveUnfounded = true // What needed the effect is listed until another request puts it right.
 	_, err := g.ledger.Run(ctx, step, func(ctx context.Context, a *client.Attempt) ([]byte, error) {
@@ -146,14 +191,35 @@ func (g *Gateway) undo(ctx context.Context, r *route, effect *client.Claim) *rep
 		_, err := a.Cancel(ctx, effect.Token)
 		return nil, err
 	})
+	if err == nil && done.outcome == outcomeRepeated { // The step had finished, but its cancellation may have failed since.
+		err = g.confirmGone(ctx, effect)
+	}
 	switch {
 	case err == nil:
 		return done
+	case errors.Is(err, errCancelFailed):
+		return refuse(http.StatusConflict, "kept", "%v. A person must undo it: see intentledger claims.", err)
 	case done.outcome == outcomeDone && (errors.Is(err, client.ErrUnresolved) || rules.IsOutage(err) || ctx.Err() != nil):
 		return &reply{
-			outcome: outcomeUnknown, status: http.StatusGatewayTimeout, token: effect.Token, retryAfter: slack,
+			outcome: outcomeUnknown, status: http.StatusGatewayTimeout, token: effect.Token, retryAfter: rules.Slack,
 			problem: problem{Error: "unknown", Message: "Outcome unknown: the cancel may be under way. " + repeatLater},
 		}
 	}
 	return g.ledgerRefusal(effect.Task, err)
+}
+
+var errCancelFailed = errors.New("an earlier cancel of this has failed at the API, so it stands")
+
+func (g *Gateway) confirmGone(ctx context.Context, effect *client.Claim) error {
+	isGone := func(claim *client.Claim) bool {
+		return claim.Token == effect.Token && claim.State == v1.ClaimState_CLAIM_STATE_COMPENSATED
+	}
+	if isGone(effect) {
+		return nil
+	}
+	gone, err := g.readTask(ctx, rules.AllClaims, effect.Task, isGone) // It may have gone just now.
+	if err == nil && len(gone) == 0 {
+		return errCancelFailed
+	}
+	return err
 }

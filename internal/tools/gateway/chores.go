@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -15,18 +17,25 @@ import (
 )
 
 // nameProviders makes an API one provider of the ledger's. But what becomes of a call in doubt is a provider's
-// setting, so if the routes differ in that, those without a check get a provider of their own.
+// setting, so if the routes differ in that, those without a check get a provider of their own. A follow-up must be at its sale's.
 func (a *api) nameProviders() {
 	plain := assumed
 	for _, r := range a.routes {
 		plain = min(plain, r.doubtClass())
 	}
-	for _, r := range a.routes {
-		if r.Provider == "" && r.doubtClass() == plain {
-			r.Provider = a.name
-		} else if r.Provider == "" {
-			r.Provider = a.name + suffixes[r.doubtClass()]
+	nameOf := func(r *route) string {
+		if r.doubtClass() == plain {
+			return cmp.Or(r.Provider, a.name)
 		}
+		return cmp.Or(r.Provider, a.name+suffixes[r.doubtClass()])
+	}
+	sales := slices.DeleteFunc(slices.Clone(a.routes), func(r *route) bool { return r.Purpose == "" || r.IsFollowUp() })
+	for _, r := range a.routes {
+		hasSales := slices.ContainsFunc(sales, func(sale *route) bool { return nameOf(sale) == nameOf(r) })
+		if r.Provider == "" && r.IsFollowUp() && r.OutsideSale == nil && len(sales) > 0 && !hasSales {
+			r.Provider = nameOf(sales[0])
+		}
+		r.Provider = nameOf(r)
 	}
 }
 
@@ -65,8 +74,10 @@ func (a *api) validateProviders(m *rules.Mistakes, key string) {
 		`is needed with a check that searches: the longest that a call can take to show there, such as "5m". Only after that does a miss prove anything`)
 	m.Add(!hasLookup && hasBound, key+".late_call_bound", "applies only to a check with absent, and without key_lifetime")
 	for _, r := range a.routes {
-		first := a.routesOf(r.Provider)[0]
-		m.Add(first.doubtClass() != r.doubtClass(), r.key+".provider", "is that of %s, which settles a call in doubt in another way", first.key)
+		peers := slices.DeleteFunc(a.routesOf(r.Provider), (*route).IsFollowUp)
+		if !r.IsFollowUp() {
+			m.Add(peers[0].doubtClass() != r.doubtClass(), r.key+".provider", "is that of %s, which settles a call in doubt in another way", peers[0].key)
+		}
 	}
 }
 
@@ -96,7 +107,8 @@ type duties struct {
 func (d duties) provider(name string) client.Provider {
 	p := client.Provider{
 		Name: name, Capacity: d.api.Capacity, MaxChecksPerSecond: d.api.MaxChecksPerS, PendingCheck: d.api.PendingCheck.Duration,
-		NothingToUndo: true, LeavesToOthers: d.leavesToOthers, Timeout: 2*d.config.Timeout.Duration + slack, // A repeat, and then a search.
+		Check:         checks.Opaque,                                                                              // So that callers hear at once that a person is needed, and the cluster may have kept stricter settings.
+		NothingToUndo: true, LeavesToOthers: d.leavesToOthers, Timeout: 2*d.config.Timeout.Duration + rules.Slack, // A repeat, and then a search.
 	}
 	repeats := false
 	for _, r := range d.api.routesOf(name) {
@@ -107,10 +119,8 @@ func (d duties) provider(name string) client.Provider {
 		switch r.doubtClass() {
 		case checked:
 			p.Check, p.NeedsToken, repeats = d.check, p.NeedsToken || r.Check.NeedsToken(), repeats || r.Check.Repeats()
-		case unchecked:
-			p.Check = checks.Opaque // So that callers hear at once that a person is needed.
 		case assumed:
-			p.Check, p.IfUnknown = checks.Opaque, client.AssumeDone // The cluster may have kept stricter settings.
+			p.IfUnknown = client.AssumeDone
 		}
 		if r.isLookup() {
 			p.LateCallBound = d.api.LateCallBound.Duration
@@ -143,11 +153,15 @@ func (a *api) match(method string, segments []string) *route {
 	return nil
 }
 
-// fill makes the request of a chore. It has the call's store_headers, so that searches in two accounts differ.
-func (r *route) fill(o *outline, call *request, claim *client.Claim) (*request, error) {
+func (r *route) scopeOf(call *request, claim *client.Claim) rules.Scope {
 	values := call.scope(r.pattern)
 	values[rules.FromToken], values[rules.FromCancelKey], values[rules.FromResult] = claim.Token, client.CancelKey(claim), stored(claim.Receipt).Document()
-	q, err := o.fill(values)
+	return values
+}
+
+// fill makes the request of a chore. It has the call's store_headers, so that searches in two accounts differ.
+func (r *route) fill(o *outline, call *request, claim *client.Claim) (*request, error) {
+	q, err := o.fill(r.scopeOf(call, claim))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", o.Request, err)
 	}
@@ -205,12 +219,39 @@ func (d duties) SearchFor(claim *client.Claim) (string, error) {
 	return string(q.encode()), nil
 }
 
+func (d duties) Asked(claim *client.Claim) (all, rest jsondoc.Object) {
+	r, call := d.api.routeOf(claim)
+	if r == nil || r.Check == nil {
+		return nil, nil
+	}
+	call.parsed = nil // All of it is wanted.
+	rest, _ = call.document().(jsondoc.Object)
+	rest = jsondoc.Merged(rest, nil)
+	for _, flat := range []url.Values{call.fields(), pairs(call.Query)} { // The path's names are the file's, and not the API's.
+		for name, given := range flat {
+			if rest[name] == nil && len(given) == 1 {
+				rest[name] = given[0]
+			}
+		}
+	}
+	all = rest
+	for _, ref := range r.Check.refs {
+		rest = jsondoc.With(rest, ref.Path, nil)
+	}
+	if r.Token != nil && call.TokenAt == r.Token.String() {
+		all = jsondoc.With(all, r.Token.name, claim.Token)
+	}
+	return all, rest
+}
+
 func (d duties) Search(ctx context.Context, claim *client.Claim) (rules.Answer, error) {
 	q, err := d.searchRequest(claim)
 	if err != nil {
 		return nil, err
 	}
-	return d.send(ctx, d.api, q, d.api.accountHeaders(storedRequest(claim))).heldDuring(ctx), nil
+	header := d.api.accountHeaders(storedRequest(claim))
+	header.Set("Cache-Control", "no-cache")
+	return d.send(ctx, d.api, q, header).heldDuring(ctx), nil
 }
 
 func (d duties) Repeat(ctx context.Context, claim *client.Claim) (rules.Answer, error) {
@@ -238,12 +279,12 @@ func (duties) Stored(receipt []byte) rules.Answer { return stored(receipt) }
 // an assumed effect, which has no answer to read.
 func (r *route) canUndo(claim *client.Claim, call *request) bool {
 	return r.Cancel != nil && !claim.Assumed && len(claim.Amended) == 0 && !rules.CouldBeReplayed(r.Cancel.refs, claim) &&
-		r.canFind(call, !r.Cancel.refs.Uses(rules.FromResult)) == nil
+		!r.PassesOldAmount(r.Cancel.refs, r.scopeOf(call, claim), claim) && r.canFind(call, !r.Cancel.refs.Uses(rules.FromResult)) == nil
 }
 
 func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, _ error) {
 	r, call := d.api.routeOf(claim)
-	if r == nil || !r.canUndo(claim, call) {
+	if r == nil || !r.canUndo(claim, call) || r.Check != nil && !r.Check.MayUndo(claim) {
 		return 0, checks.ErrKept
 	}
 	q, err := r.fill(&r.Cancel.outline, call, claim)

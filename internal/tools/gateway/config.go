@@ -46,6 +46,7 @@ type api struct {
 	name        string
 	base        *url.URL
 	credentials []placed
+	secrets     []string // As an answer may spell them.
 	routes      []*route // The most specific first.
 	passed      []pattern
 }
@@ -111,7 +112,7 @@ func (a *api) validate(m *rules.Mistakes, key string, c *Config) {
 	a.validateURL(m, key+".url")
 	a.validateCredentials(m, key+".credentials")
 	a.validateHeaders(m, key)
-	validateMatchers(m, key, map[string]rules.Matchers{"throttled": a.Throttled}, false)
+	validateMatchers(m, key, map[string]rules.Matchers{"throttled": a.Throttled})
 	a.Throttled.Validate(m, key+".throttled")
 	m.Add(len(a.Routes) == 0, key+".routes", `name at least one request to protect, such as "POST /tickets"`)
 	for _, name := range rules.Sorted(a.Routes) {
@@ -153,6 +154,7 @@ func (a *api) validateCredentials(m *rules.Mistakes, key string) {
 		m.Only(key, value)
 		m.Add(where.source == rules.FromHeader && strings.ContainsFunc(value.String(), isControl), key, "has a line break or another control character")
 		a.credentials = append(a.credentials, placed{where, value.String()})
+		a.secrets = append(a.secrets, secretsIn(where, value)...)
 	}
 }
 

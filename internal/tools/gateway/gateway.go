@@ -13,8 +13,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +21,6 @@ import (
 
 	"intentledger/client"
 	"intentledger/client/sendonce"
-	"intentledger/internal/tools/jsondoc"
 	"intentledger/internal/tools/mcpproxy"
 	"intentledger/internal/tools/rules"
 )
@@ -31,21 +28,24 @@ import (
 const (
 	// room bounds the bytes of the protected requests in progress. Each counts as at least leastRoom, so there are at most 16,384.
 	room, leastRoom = 512 << 20, 32 << 10
-	// bodyTime is how long an agent may take to send a protected request's body, which holds room meanwhile.
+	// bodyTime is how long an agent may take to send a protected request's body, or to read its answer. Each holds room meanwhile.
 	bodyTime = 30 * time.Second
+	// maxTaskReads bounds the tasks that are being read. Each read holds a page of some megabytes.
+	maxTaskReads = 32
 )
 
 // Gateway serves one file.
 type Gateway struct {
-	config   *Config
-	log      *slog.Logger
-	warnings *rate.Sometimes
-	keys     [][sha256.Size]byte
-	once     *sendonce.Transport
-	reads    *http.Transport
-	room     *semaphore.Weighted
-	answers  *rules.Room
-	servers  map[string]*mcpproxy.Endpoint
+	config    *Config
+	log       *slog.Logger
+	warnings  *rate.Sometimes
+	keys      [][sha256.Size]byte
+	once      *sendonce.Transport
+	reads     *http.Transport
+	room      *semaphore.Weighted
+	answers   *rules.Room
+	taskReads *semaphore.Weighted
+	servers   map[string]*mcpproxy.Endpoint
 
 	ledger       *client.Client // Set by Serve.
 	providersSet chan struct{}  // Closed once the cluster has the providers' settings.
@@ -57,7 +57,8 @@ func New(ctx context.Context, c *Config, keys []string, log *slog.Logger) (*Gate
 	base := rules.NewTransport()
 	g := &Gateway{
 		config: c, log: log, warnings: &rate.Sometimes{First: 10, Interval: time.Second}, once: sendonce.NewTransport(base), reads: base,
-		room: semaphore.NewWeighted(room), answers: rules.NewRoom(), servers: map[string]*mcpproxy.Endpoint{}, providersSet: make(chan struct{}),
+		room: semaphore.NewWeighted(room), answers: rules.NewRoom(), taskReads: semaphore.NewWeighted(maxTaskReads),
+		servers: map[string]*mcpproxy.Endpoint{}, providersSet: make(chan struct{}),
 	}
 	g.reads.ResponseHeaderTimeout = c.Timeout.Duration
 	for _, key := range keys {
@@ -109,13 +110,39 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, ledger *clie
 		return nil
 	})
 	<-serving.Done()
-	patient, stop := context.WithTimeout(working, 2*(g.config.Wait.Duration+slack)+g.config.Timeout.Duration)
+	patient, stop := context.WithTimeout(working, g.config.longestRequest())
 	defer stop()
 	if front.Shutdown(patient) != nil { // Only a request that passes through can take that long.
 		_ = front.Close()
 	}
 	stopWork()
 	return all.Wait()
+}
+
+// longestRequest is how long a protected one may take, with all its waits.
+func (c *Config) longestRequest() time.Duration {
+	longest := 2*(c.Wait.Duration+rules.Slack) + c.Timeout.Duration
+	for _, server := range c.servers {
+		longest = max(longest, server.LongestCall())
+	}
+	return longest
+}
+
+type (
+	claimFilter = func(*client.Claim) bool
+	taskReader  = func(context.Context, *client.Client, string, claimFilter) ([]*client.Claim, error)
+)
+
+func (g *Gateway) claims(ctx context.Context, task string, wanted claimFilter) ([]*client.Claim, error) {
+	return g.readTask(ctx, rules.Claims, task, wanted)
+}
+
+func (g *Gateway) readTask(ctx context.Context, read taskReader, task string, wanted claimFilter) ([]*client.Claim, error) {
+	if err := g.taskReads.Acquire(ctx, 1); err != nil {
+		return nil, context.Cause(ctx)
+	}
+	defer g.taskReads.Release(1)
+	return read(ctx, g.ledger, task, wanted)
 }
 
 // awaitProviders holds calls back while the cluster may have weaker settings than the file.
@@ -132,9 +159,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == "/" && r.Method == http.MethodGet {
 		g.tellHealth(w)
 	} else if refusal := g.admit(r); refusal != nil {
-		refusal.write(w)
+		refusal.write(w, r)
 	} else if reply := g.dispatch(w, r); reply != nil {
-		reply.write(w)
+		reply.write(w, r)
 	}
 }
 
@@ -146,77 +173,4 @@ func (g *Gateway) tellHealth(w http.ResponseWriter) {
 	default:
 		http.Error(w, "waiting for the ledger", http.StatusServiceUnavailable)
 	}
-}
-
-// dispatch returns nil if it has answered the request itself.
-func (g *Gateway) dispatch(w http.ResponseWriter, r *http.Request) *reply {
-	name, rest, _ := strings.Cut(strings.TrimPrefix(r.URL.EscapedPath(), "/"), "/")
-	if server := g.servers[name]; server != nil {
-		return g.withRoom(r, func() *reply { server.ServeHTTP(w, r); return nil })
-	}
-	a, path := g.config.APIs[name], "/"+rest
-	if a == nil {
-		return refuse(http.StatusNotFound, "no_such_api", "a path must start with the name of an API in the gateway's file: %s.", strings.Join(slices.Concat(rules.Sorted(g.config.APIs), rules.Sorted(g.servers)), ", "))
-	}
-	segments, ok := splitPath(path)
-	if !ok {
-		return refuse(http.StatusBadRequest, "invalid", "a path may not have . or .. as a part.")
-	}
-	if slices.ContainsFunc(methodOverrides, func(name string) bool { return r.Header[name] != nil }) || r.URL.RawQuery != "" && r.URL.Query().Has("_method") {
-		return refuse(http.StatusBadRequest, "invalid", "a request may not override its method.")
-	}
-	if route := a.match(r.Method, segments); route != nil {
-		return g.withRequest(w, r, path, route.touches, func(q *request) *reply {
-			return (&call{Gateway: g, route: route, header: r.Header, request: q}).perform(r.Context())
-		})
-	}
-	if routes := a.cancelledBy(r.Method, segments); len(routes) > 0 {
-		return g.withRequest(w, r, path, func(string) bool { return true }, func(q *request) *reply { return g.cancel(r.Context(), routes, q, r.Header) })
-	}
-	if !slices.ContainsFunc(a.passed, func(p pattern) bool { return p.matches(r.Method, segments) }) {
-		return refuse(http.StatusForbidden, "no_such_route", "the gateway's file has %s %s under neither apis.%s.routes nor apis.%[3]s.pass, so it may act and is not protected.", r.Method, jsondoc.Clip(path), name)
-	}
-	g.pass(w, r, a, path)
-	return nil
-}
-
-func (g *Gateway) withRoom(r *http.Request, serve func() *reply) *reply {
-	size := min(max(r.ContentLength, leastRoom), jsondoc.MaxPayload)
-	if r.ContentLength < 0 {
-		size = jsondoc.MaxPayload
-	}
-	if !g.room.TryAcquire(size) {
-		return refuseForNow("overloaded", "the gateway has too many requests in progress. Repeat this one later.")
-	}
-	defer g.room.Release(size)
-	return serve()
-}
-
-// withRequest reads the whole of a request.
-func (g *Gateway) withRequest(w http.ResponseWriter, r *http.Request, path string, reads func(field string) bool, serve func(*request) *reply) *reply {
-	return g.withRoom(r, func() *reply {
-		if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
-			return refuse(http.StatusUnsupportedMediaType, "invalid", "the gateway must read the body, so it may not be compressed.")
-		}
-		control := http.NewResponseController(w)
-		_ = control.SetReadDeadline(time.Now().Add(bodyTime)) // It fails only on a closed connection.
-		body, err := readAll(http.MaxBytesReader(w, r.Body, jsondoc.MaxPayload), r.ContentLength)
-		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-			return tooLarge()
-		} else if err != nil {
-			return refuseInput(errors.New("the body did not arrive whole"))
-		}
-		_ = control.SetReadDeadline(time.Time{})
-		q := &request{Method: r.Method, Path: path, Query: r.URL.RawQuery, Headers: map[string]string{}}
-		if err := checkPairs(q.Query); err != nil {
-			return refuseInput(fmt.Errorf("the query cannot be read: %w", err))
-		}
-		if contentType := r.Header.Get("Content-Type"); contentType != "" {
-			q.Headers["Content-Type"] = contentType
-		}
-		if err := q.setBody(body, reads); err != nil {
-			return refuseInput(err)
-		}
-		return serve(q)
-	})
 }

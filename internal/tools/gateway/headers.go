@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
@@ -34,6 +37,14 @@ var harmlessHeaders = []string{
 
 // idempotencyKey matches the usual names of such a header, as X-Idempotency-Key and PayPal-Request-Id.
 var idempotencyKey = regexp.MustCompile(`Idempoten|Request-Id`)
+
+// newWithEachTry matches the usual names of headers that say nothing of what a request asks for, or of whose it is.
+var newWithEachTry = regexp.MustCompile(idempotencyKey.String() + `|Retry|Attempt|Invocation|Sdk-Request|Trace|Nonce|Timestamp|-Date$|Signature`)
+
+// methodField overrides the method too, in a query or a body.
+const methodField = "_method"
+
+var errOverridesMethod = errors.New("a request may not override its method")
 
 // methodOverrides would make a request another than its route says.
 var methodOverrides = []string{"X-Http-Method-Override", "X-Http-Method", "X-Method-Override"}
@@ -84,6 +95,32 @@ func (r *route) unstoredHeaders(header http.Header) (names []string) {
 // and a search in another account would miss the call, which would then be made twice.
 func (a *api) unexplained(unstored []string) []string {
 	return slices.DeleteFunc(slices.Clone(unstored), func(name string) bool { return isListed(a.PassHeaders, name) })
+}
+
+// compared returns the unstored headers that a repeat must share with the first request, since they may choose the account.
+func (a *api) compared(unstored []string) []string {
+	return slices.DeleteFunc(a.unexplained(unstored), func(name string) bool {
+		return newWithEachTry.MatchString(name) || a.setsCredential(place{rules.FromHeader, name})
+	})
+}
+
+// digestHeaders keeps 32 bits of each, which are others in each task.
+func (a *api) digestHeaders(task string, unstored []string, header http.Header) map[string]string {
+	digests := map[string]string{}
+	for _, name := range a.compared(unstored) {
+		digests[name] = fmt.Sprintf("%.4x", sha256.Sum256(fmt.Appendf(nil, "%q %q", task, header[name])))
+	}
+	return digests
+}
+
+// differingHeaders returns the unstored ones that only one of two requests has, or that are known to have other values.
+func (a *api) differingHeaders(q, earlier *request) []string {
+	names := a.compared(slices.Concat(q.Unstored, earlier.Unstored))
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+		digest, isKnown := earlier.Digests[name]
+		return slices.Contains(q.Unstored, name) && slices.Contains(earlier.Unstored, name) && (!isKnown || digest == q.Digests[name])
+	})
 }
 
 func (a *api) refuseHeaders(names []string) *reply {

@@ -102,3 +102,32 @@ func (o *outline) fill(values rules.Scope) (_ *request, err error) {
 	}
 	return q, nil
 }
+
+// placeholder begins each value of a sample that a claim would give.
+const placeholder = "\uE000"
+
+// sample is the request's query and body, with each placeholder's source in place of its value.
+func (o *outline) sample() *request {
+	fill := func(t rules.Template, escape func(string) string) (text string) {
+		for _, part := range t {
+			if text += part.Text; part.Source != "" {
+				text += escape(placeholder + part.Source)
+			}
+		}
+		return text
+	}
+	plain := func(text string) string { return text }
+	q := &request{Query: fill(o.query, url.QueryEscape)}
+	for name, value := range o.Form {
+		q.Form = withPair(q.Form, name, fill(value, plain))
+	}
+	if o.Body != nil {
+		q.parsed = jsondoc.MapLeaves(jsondoc.Object(o.Body), func(leaf any) any {
+			if t, isTemplate := leaf.(rules.Template); isTemplate {
+				return fill(t, plain)
+			}
+			return leaf
+		})
+	}
+	return q
+}

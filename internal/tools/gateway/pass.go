@@ -34,10 +34,17 @@ func (g *Gateway) pass(w http.ResponseWriter, r *http.Request, to *api, path str
 			}
 			p.Out.URL, p.Out.Host = below(to.base, path, query), ""
 		},
+		ModifyResponse: func(res *http.Response) error {
+			if _, location := to.locate(path, res.Header.Get("Location")); location != "" && res.StatusCode/100 == 3 {
+				res.Header.Set("Location", location)
+			}
+			to.maskHeaders(res.Header)
+			return nil
+		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			failed := &reply{outcome: outcomeUnknown, status: http.StatusBadGateway}
 			failed.problem = problem{Error: "no_answer", Message: "The API gave no answer: " + jsondoc.Clip(err.Error())}
-			failed.write(w)
+			failed.write(w, r)
 		},
 	}
 	proxy.ServeHTTP(w, r)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
@@ -146,4 +147,32 @@ func (p pattern) String() string {
 		text += "/" + s.String()
 	}
 	return text
+}
+
+// loosened is a path as the most lenient server reads it. That decodes a slash before it routes, and
+// ignores case, empty parts and whatever follows a semicolon.
+func loosened(segments []string) (loose []string) {
+	for _, segment := range segments {
+		for piece := range strings.FieldsFuncSeq(segment, func(r rune) bool { return r == '/' || r == '\\' }) {
+			if piece, _, _ = strings.Cut(piece, ";"); piece != "" {
+				loose = append(loose, strings.ToLower(piece))
+			}
+		}
+	}
+	return loose
+}
+
+// matchesLoosely takes a path that has been loosened. A server may also answer a HEAD by its GET.
+func (p pattern) matchesLoosely(method string, loose []string) bool {
+	lenient := pattern{method: p.method}
+	for _, s := range p.segments {
+		if s.any {
+			lenient.segments = append(lenient.segments, s)
+			continue
+		}
+		for _, piece := range loosened([]string{s.text}) {
+			lenient.segments = append(lenient.segments, segment{text: piece})
+		}
+	}
+	return lenient.matches(method, loose) || method == http.MethodHead && lenient.matches(http.MethodGet, loose)
 }

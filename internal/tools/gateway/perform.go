@@ -6,18 +6,13 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
+	"intentledger/internal/server/ledger/limits"
 	"intentledger/internal/tools/jsondoc"
 	"intentledger/internal/tools/rules"
 )
-
-// slack lets the ledger's own refusal, which says more, come before the gateway gives up.
-const slack = 2 * time.Second
-
-var errNoAnswer = errors.New("the ledger gave no answer in time")
 
 // result is what a step finishes with. The claim has the rest, as it is now.
 type result struct {
@@ -33,44 +28,35 @@ func (g *Gateway) timed(s client.Step) client.Step {
 
 // perform takes a request through the ledger, as one attempt at a step of one call.
 func (c *call) perform(agent context.Context) *reply {
-	// That the agent has gone counts only until the call is sent. After that, giving up
-	// would turn an answer that is on its way into a doubt.
-	ctx, stop := context.WithCancelCause(context.WithoutCancel(agent))
-	defer stop(nil)
-	detach := context.AfterFunc(agent, func() { stop(context.Cause(agent)) })
-	defer detach()
-	patience := c.config.Wait.Duration + slack
-	deadline := time.AfterFunc(patience, func() { stop(errNoAnswer) })
-	defer deadline.Stop()
+	ctx, end := c.Start(agent, &c.route.Rule, c.config.Wait.Duration, c.log)
+	defer end()
 	if refusal, refused := errors.AsType[*reply](c.prepare(ctx)); refused {
 		return refusal
 	}
 	if err := c.awaitProviders(ctx); err != nil {
 		return c.refusal(err)
 	}
-	c.effect.Finish = func([]byte) []byte { return jsondoc.Encode(result{c.token}) }
-	c.effect.Call = func(ctx context.Context, grant *client.Grant) (_ []byte, err error) {
-		c.askedForToken = true
-		if c.token, err = grant.ReadToken(); err != nil {
-			return nil, err
-		}
-		if !detach() || !deadline.Stop() {
-			return nil, client.Declined(errNoAnswer)
-		}
-		defer deadline.Reset(patience)
-		header := make(http.Header, len(c.header)+1)
-		copyHeaders(header, c.header)
-		c.answer = c.send(ctx, c.route.api, c.request, header, c.route.withToken(c.token)...).heldDuring(agent)
-		return c.route.Conclude(c.answer, grant, c.log)
+	c.effect.Finish = func([]byte) []byte { return jsondoc.Encode(result{c.Token}) }
+	c.effect.Call = func(ctx context.Context, grant *client.Grant) ([]byte, error) {
+		return c.Send(grant, func(token string) *answer {
+			header := make(http.Header, len(c.header)+1)
+			copyHeaders(header, c.header)
+			return c.send(ctx, c.route.api, c.request, header, c.route.withToken(token)...).heldDuring(agent)
+		})
 	}
+	effect, err := c.obtainDespiteChanges(ctx)
+	if err == nil && !c.Granted && c.route.IsFollowUp() && c.route.Of == nil {
+		effect, err = c.ofLatestSale(ctx, effect)
+	}
+	return c.replyTo(effect, err)
+}
+
+func (c *call) obtainDespiteChanges(ctx context.Context) (*client.Claim, error) {
 	effect, err := c.obtain(ctx)
-	if undone, ok := errors.AsType[*client.Undone](err); ok && !c.askedForToken {
-		effect, err = c.afterChange(ctx, undone)
+	if undone, ok := errors.AsType[*client.Undone](err); ok && !c.Granted {
+		return c.afterChange(ctx, undone)
 	}
-	if err != nil {
-		return c.failure(err)
-	}
-	return c.replyWith(effect)
+	return effect, err
 }
 
 // obtain returns the step's effect, which may be an earlier request's.
@@ -100,17 +86,49 @@ func (c *call) makeOrKeep(ctx context.Context, a *client.Attempt) (*client.Claim
 	if err != nil {
 		return nil, err
 	}
-	if len(earlier) > 0 {
-		return a.Keep(ctx, earlier[0].Token)
+	if i := slices.IndexFunc(earlier, c.isOwnWork); i >= 0 {
+		return a.Keep(ctx, earlier[i].Token)
 	}
-	done, err := a.Perform(ctx, c.effect)
-	if _, ours := c.config.Budgets[c.effect.Budget]; ours && errors.Is(err, client.ErrNotFound) && !c.askedForToken {
+	done, err := c.performBesideImports(ctx, a)
+	if _, ours := c.config.Budgets[c.effect.Budget]; ours && errors.Is(err, client.ErrNotFound) && !c.Granted {
 		// The task's first call. Settings that someone else has made are a conflict, and stand.
 		if _, unset := c.ledger.SetTask(ctx, c.step.Task, client.TaskSettings{Budgets: c.config.Budgets, Currencies: c.config.Currencies}); unset == nil {
-			done, err = a.Perform(ctx, c.effect)
+			done, err = c.performBesideImports(ctx, a)
 		}
 	}
 	return done.Claim, err
+}
+
+// isOwnWork is false for a call of the step that has failed since, which may be made anew.
+func (c *call) isOwnWork(effect *client.Claim) bool {
+	return !rules.HasFailed(effect) && !c.isOtherImport(effect)
+}
+
+// isOtherImport reports an import of another subject that names no step. Every step must account for it, and none has made it.
+func (c *call) isOtherImport(effect *client.Claim) bool {
+	return effect.Step == limits.DefaultImportStep && !rules.SameName(effect.Intent.GetSubject(), c.effect.Intent.Subject)
+}
+
+// performBesideImports keeps those that are in the way. A refusal names only some of them. One in the call's
+// own slot has the request in another form than a gateway's, so the ledger cannot tell whether the call repeats it.
+func (c *call) performBesideImports(ctx context.Context, a *client.Attempt) (client.Performed, error) {
+	for e := c.effect; ; {
+		done, err := a.Perform(ctx, e)
+		holders := client.InTheWay(err)
+		others := slices.DeleteFunc(slices.Clone(holders), func(effect *client.Claim) bool { return !c.isOtherImport(effect) })
+		switch {
+		case c.Granted:
+			return done, err
+		case errors.Is(err, client.ErrDiffers) && e.IfDiffers != client.Keep && !c.route.IsFollowUp() && slices.ContainsFunc(holders, c.route.isImport):
+			e.IfDiffers = client.Keep
+		case errors.Is(err, client.ErrDrift) && len(others) > 0:
+			if err := rules.Keep(ctx, a, others); err != nil {
+				return done, err
+			}
+		default:
+			return done, err
+		}
+	}
 }
 
 var errOthersStep = errors.New("another program has finished this step")
@@ -123,9 +141,9 @@ func (c *call) effectOf(ctx context.Context, stepResult []byte) (*client.Claim, 
 	if claim, err := c.ledger.FindClaim(ctx, c.step.Task, r.Token); err != nil || claim != nil {
 		return claim, err
 	}
-	all, err := rules.Claims(ctx, c.ledger, c.step.Task) // The step was handed an import.
-	if i := slices.IndexFunc(all, func(claim *client.Claim) bool { return claim.Token == r.Token }); i >= 0 {
-		return all[i], nil
+	imports, err := c.claims(ctx, c.step.Task, func(claim *client.Claim) bool { return claim.Token == r.Token })
+	if len(imports) > 0 {
+		return imports[0], nil
 	}
 	return nil, cmp.Or(err, errOthersStep)
 }
@@ -133,8 +151,12 @@ func (c *call) effectOf(ctx context.Context, stepResult []byte) (*client.Claim, 
 // afterChange is for a step whose effect has since been changed. A late retry looks just like a request to have it again,
 // so the step is reopened only for an agent that shows that it has read the refusal.
 func (c *call) afterChange(ctx context.Context, undone *client.Undone) (*client.Claim, error) {
-	isFollowedUp := func(effect *client.Claim) bool { return effect.State == v1.ClaimState_CLAIM_STATE_AMENDED }
-	if undone.Finished && len(undone.Standing) > 0 && !slices.ContainsFunc(undone.Effects, func(e *client.Claim) bool { return !isFollowedUp(e) }) {
+	changed := slices.DeleteFunc(slices.Clone(undone.Effects), c.isOtherImport)
+	hasGone := func(effect *client.Claim) bool {
+		return effect.State != v1.ClaimState_CLAIM_STATE_AMENDED || rules.HasFailed(effect)
+	}
+	onlyImports := len(changed) == 0 && len(undone.Effects) > 0
+	if undone.Finished && (onlyImports || len(undone.Standing) > 0 && !slices.ContainsFunc(changed, hasGone)) {
 		return c.effectOf(ctx, undone.Result) // The call was made and stands, though a capture or a refund has come after it.
 	}
 	if c.header.Get(despiteHeader) != confirmation(undone) {

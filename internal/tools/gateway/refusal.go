@@ -11,27 +11,35 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
 )
 
 // refusal says why a call was not sent, and what the agent can do next.
 func (c *call) refusal(err error) *reply {
 	holders := client.InTheWay(err)
 	isDone := func(claim *client.Claim) bool { return claim.State == v1.ClaimState_CLAIM_STATE_COMMITTED }
+	if own, ok := errors.AsType[*reply](err); ok {
+		return own
+	}
 	if undone, ok := errors.AsType[*client.Undone](err); ok {
-		r := refuse(http.StatusConflict, "undone", "this was done earlier, and has since been cancelled or changed, perhaps on purpose. If this request is a late retry, stop. "+
-			"Only if you want it anew, send it again with the header %s: %s.", despiteHeader, confirmation(undone))
-		r.problem.Despite = confirmation(undone)
-		return r
+		return refuseUndone(confirmation(undone))
 	}
 	switch {
 	case errors.Is(err, client.ErrDiffers) && len(holders) > 0:
 		return c.refuseSecond(holders[0])
 	case errors.Is(err, client.ErrConflict) && len(holders) > 0 && !c.route.IsFollowUp() && slices.ContainsFunc(holders, isDone):
 		return refuse(http.StatusConflict, "conflict", "task %q already has %s, which overlaps this. Use it, or cancel it first.", c.step.Task, describe(holders[0]))
-	case errors.Is(err, client.ErrNotPerformed) && c.askedForToken, errors.Is(err, client.ErrSealed):
-		err = errNoAnswer
+	case errors.Is(err, client.ErrNotPerformed) && c.Granted, errors.Is(err, client.ErrSealed):
+		err = rules.ErrNoAnswer
 	}
 	return c.ledgerRefusal(c.step.Task, err)
+}
+
+func refuseUndone(despite string) *reply {
+	r := refuse(http.StatusConflict, "undone", "this was done earlier, and has since failed, or been cancelled or changed, perhaps on purpose. If this request is a late retry, stop. "+
+		"Only if you want it anew, send it again with the header %s: %s.", despiteHeader, despite)
+	r.problem.Despite = despite
+	return r
 }
 
 // finalRefusals are the ledger's own, for which a repeat of the request gets the same answer until something else changes.

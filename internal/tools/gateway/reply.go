@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/segmentio/encoding/json"
 
-	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/internal/tools/jsondoc"
 	"intentledger/internal/tools/rules"
@@ -69,14 +69,26 @@ func refuseInput(err error) *reply {
 }
 
 func tooLarge() *reply {
-	return refuse(http.StatusRequestEntityTooLarge, "too_large", "the ledger stores a protected request, and takes at most 1 MiB of JSON or a form, or 750 KiB of anything else.")
+	return refuse(http.StatusRequestEntityTooLarge, "too_large", "the ledger stores a protected request, and takes at most 1 MiB, with its path and its stored headers.")
 }
 
-func (r *reply) write(w http.ResponseWriter) {
+// shownTo gives Stripe's libraries the form in which that API reports errors. They take a text in error for OAuth's, and crash on it.
+func (p problem) shownTo(agent *http.Request) any {
+	if agent.Header.Get("X-Stripe-Client-User-Agent") == "" {
+		return p
+	}
+	return jsondoc.Object{"error": struct {
+		Type string `json:"type"`
+		Code string `json:"code"`
+		problem
+	}{"api_error", p.Error, p}}
+}
+
+func (r *reply) write(w http.ResponseWriter, agent *http.Request) {
 	header, body := w.Header(), []byte(nil)
 	if a := r.answer; a != nil {
 		copyHeaders(header, a.header)
-		if body = a.body; a.status == 0 && header.Get("Content-Type") == "" && json.Valid(body) {
+		if body = a.body; a.status == 0 && header.Get("Content-Type") == "" && jsondoc.Valid(body) {
 			header.Set("Content-Type", "application/json")
 		}
 		if a.shortened {
@@ -85,7 +97,7 @@ func (r *reply) write(w http.ResponseWriter) {
 		}
 	} else {
 		header.Set("Content-Type", "application/json")
-		body = append(jsondoc.Encode(r.problem), '\n')
+		body = append(jsondoc.Encode(r.problem.shownTo(agent)), '\n')
 	}
 	header.Set(outcomeHeader, r.outcome)
 	if r.token != "" {
@@ -95,72 +107,90 @@ func (r *reply) write(w http.ResponseWriter) {
 		header.Set("Retry-After", strconv.Itoa(int((r.retryAfter+time.Second-1)/time.Second)))
 	}
 	header.Set("Content-Length", strconv.Itoa(len(body)))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(bodyTime)) // It fails only on a closed connection.
 	w.WriteHeader(r.status)
 	_, _ = w.Write(body) // The agent may have died.
 }
 
-// replyWith takes the step's effect. The agent gets the API's own answer wherever that tells the whole story.
-func (c *call) replyWith(effect *client.Claim) *reply {
-	r := &reply{outcome: outcomeDone, token: effect.Token, answer: c.answer}
-	if !isInForce(effect) {
-		return refuse(http.StatusConflict, "changed", "the call took effect, but that has since been cancelled or has ended. Repeat the request to learn what stands.")
+// replyTo takes the step's effect, or why there is none. The agent gets the API's own answer wherever that tells the whole story.
+func (c *call) replyTo(effect *client.Claim, err error) *reply {
+	switch a := c.Answer; c.Outcome(effect, err) {
+	case rules.Made:
+		return c.replyWith(effect, a)
+	case rules.Found, rules.MadeBefore:
+		return c.replyWith(effect, stored(effect.Receipt))
+	case rules.Assumed:
+		return c.replyWith(effect, &answer{body: []byte("{}")})
+	case rules.Gone:
+		return refuse(http.StatusConflict, "changed", "the call took effect, but it has since failed or been cancelled. Check what it was for before you repeat it.")
+	case rules.Unsent:
+		return c.refusal(err)
+	case rules.UnsentUnheard:
+		return c.unknown("the call has not been sent, but the ledger could not be told so, and may yet have it made")
+	case rules.NeverRan, rules.Declined, rules.NoEffect:
+		return c.notPerformed()
 	}
-	if effect.Token != c.token {
-		switch earlier := c.earlierRequest(effect); {
-		case earlier != nil && c.request.repeats(earlier):
+	return c.unknown("the call may have taken effect (its answer: " + c.Answer.summary() + ")")
+}
+
+// replyWith takes an effect that stands, and its answer.
+func (c *call) replyWith(effect *client.Claim, a *answer) *reply {
+	r := &reply{outcome: outcomeDone, token: effect.Token, answer: a, status: cmp.Or(a.status, firstStatus(c.route.Done))}
+	if effect.Token != c.Token {
+		switch hasNames, isSame := c.compareWith(effect); {
+		case isSame:
 			r.outcome = outcomeRepeated
-		case earlier != nil && c.route.keeps():
+		case hasNames && c.route.keeps():
 			r.outcome = outcomeKept
 		default:
 			return c.refuseSecond(effect)
 		}
 	}
 	if effect.Assumed {
-		r.outcome, r.answer = outcomeAssumed, &answer{body: []byte("{}")}
-		c.warnOfAssumption(effect)
-	} else if r.answer == nil || !c.route.Succeeded(r.answer) {
-		r.answer = stored(effect.Receipt)
-	}
-	if r.status = r.answer.status; r.status == 0 {
-		r.status = firstStatus(c.route.Done)
+		r.outcome = outcomeAssumed
 	}
 	if effect.Pending && r.outcome != outcomeKept {
 		r.outcome = outcomePending
 	}
+	if r.status/100 == 3 {
+		c.leadThroughGateway(r)
+	}
 	return r
 }
 
-// warnOfAssumption shows an API whose every call fails, which its agents would never notice.
-func (c *call) warnOfAssumption(effect *client.Claim) {
-	if c.answer != nil {
-		c.warnings.Do(func() {
-			c.log.Warn("a call is assumed to be done", "provider", effect.Provider, "token", effect.Token, "error", c.answer.Unread())
-		})
+// compareWith says whether the request that made an effect had this one's route and names, and whether it was this very request.
+// The ledger takes ids that differ only in case for one, and a request for the second must not be given the first's answer.
+func (c *call) compareWith(effect *client.Claim) (hasNames, isSame bool) {
+	r, q := c.route, c.request
+	if !effect.Intent.Span.EqualVT(c.effect.Intent.Span) {
+		return false, false
 	}
-}
-
-func isInForce(effect *client.Claim) bool {
-	isWholeRelease := effect.Part.GetPurpose() == client.Release && !effect.Ended
-	return effect.State == v1.ClaimState_CLAIM_STATE_COMMITTED || effect.State == v1.ClaimState_CLAIM_STATE_AMENDED || isWholeRelease
-}
-
-// earlierRequest returns the one that made an effect, if that had this one's route and names. The ledger takes ids that
-// differ only in case for one, and a request for the second must not be given the first's answer.
-func (c *call) earlierRequest(effect *client.Claim) *request {
-	r := c.route
+	if r.isImport(effect) {
+		return rules.SameName(effect.Intent.Subject, c.effect.Intent.Subject), q.hasBody(effect.Request, r.Token)
+	}
 	maker, earlier := r.api.routeOf(effect)
-	if maker != r || !effect.Intent.Span.EqualVT(c.effect.Intent.Span) {
-		return nil
+	if maker != r || earlier.Displaced != "" && earlier.Displaced != q.Displaced {
+		return false, false
 	}
-	its, ours := earlier.scope(r.pattern), c.request.scope(r.pattern)
+	its, ours := earlier.scope(r.pattern), q.scope(r.pattern)
+	if slices.ContainsFunc(r.namesOfCall(), func(p rules.Part) bool { return jsondoc.Scalar(its.Value(p)) != jsondoc.Scalar(ours.Value(p)) }) {
+		return false, false
+	}
+	return true, q.repeats(earlier) && len(r.api.differingHeaders(q, earlier)) == 0
+}
+
+// isImport reports an effect at the route's API that no gateway made, such as one that a person or a statement has put on record.
+func (r *route) isImport(effect *client.Claim) bool {
+	return r.mayHaveBeenAt(effect.Provider) && storedRequest(effect) == nil
+}
+
+// namesOfCall are the values of a request that choose its slot and its sale.
+func (r *route) namesOfCall() []rules.Part {
 	names := slices.Concat(r.Subject.Refs(), r.Key.Refs())
 	for where := range r.sale {
 		names = append(names, where.part())
 	}
-	if slices.ContainsFunc(names, func(p rules.Part) bool { return jsondoc.Scalar(its.Value(p)) != jsondoc.Scalar(ours.Value(p)) }) {
-		return nil
-	}
-	return earlier
+	return names
 }
 
 // refuseSecond is for a request that could be a reworded retry, or a second request.
@@ -168,11 +198,16 @@ func (c *call) refuseSecond(effect *client.Claim) *reply {
 	r := refuse(http.StatusConflict, "differs", "task %q already has %s, by another request. If this one is a retry, use what stands. If it is a second request, give it another %s.",
 		c.step.Task, describe(effect), c.route.whatNamesACall())
 	r.token = effect.Token
-	// Another program's receipt may hold anything.
-	if maker, _ := c.route.api.routeOf(effect); maker != nil {
-		if body := stored(effect.Receipt).body; json.Valid(body) {
-			r.problem.Stands = bytes.TrimSpace(body)
+	maker, earlier := c.route.api.routeOf(effect)
+	if maker != nil {
+		if names := c.route.api.differingHeaders(c.request, earlier); len(names) > 0 {
+			r.problem.Message += " It differs in the headers " + strings.Join(names, ", ") + ". If those do not matter, the gateway's file can list them under pass_headers."
+			return r // The answer may be another account's.
 		}
+	}
+	// Another program's receipt may hold anything.
+	if body := stored(effect.Receipt).body; (maker != nil || c.route.isImport(effect)) && jsondoc.Valid(body) {
+		r.problem.Stands = bytes.TrimSpace(body)
 	}
 	return r
 }
@@ -197,35 +232,29 @@ func (r *route) whatNamesACall() string {
 
 const repeatLater = "Do not try an alternative. Repeat this request later, which is safe."
 
-// failure tells the agent of a call that has no effect on record.
-func (c *call) failure(err error) *reply {
-	switch a := c.answer; {
-	case a == nil && c.askedForToken && !errors.Is(err, client.ErrSealed) && !errors.Is(err, client.ErrNotPerformed):
-		return c.unknown("the call has not been sent, but the ledger could not be told so, and may yet have it made")
-	case a == nil:
-		return c.refusal(err)
-	case !errors.Is(err, client.ErrNotPerformed):
-		// Not even a clear answer is final unless the ledger has recorded it: a late success
-		// may be cancelled as a stray, and a check may repeat a call that was declined.
-		return c.unknown("the call may have taken effect (its answer: " + a.summary() + ")")
-	case a.err == nil && (a.NeverRan() != nil || c.route.WasDeclined(a)):
+// notPerformed is for a call that is on record as having done nothing. A redirect would lead the agent past the gateway.
+func (c *call) notPerformed() *reply {
+	a := c.Answer
+	if a.err == nil && a.status/100 != 3 && (a.NeverRan() != nil || c.route.WasDeclined(a)) {
 		return &reply{outcome: outcomeDeclined, status: a.status, answer: a}
-	case c.route.Succeeded(a):
-		return refuse(http.StatusConflict, "changed", "the call took effect, but it has since failed or been cancelled. Check what it was for before you repeat it.")
-	default:
-		r := refuse(http.StatusBadGateway, "not_performed", "the call failed (%s), and is known to have had no effect. You may try again, or choose something else.", a.summary())
-		r.retryAfter = time.Second
-		return r
 	}
+	if a.status/100 == 3 {
+		c.warnings.Do(func() {
+			c.log.Warn("an API answers with a redirect, so its url may be out of date", "api", c.route.api.name, "status", a.status)
+		})
+	}
+	r := refuse(http.StatusBadGateway, "not_performed", "the call failed (%s), and is known to have had no effect. You may try again, or choose something else.", a.summary())
+	r.retryAfter = time.Second
+	return r
 }
 
 func (c *call) unknown(why string) *reply {
 	advice := repeatLater
-	if c.route.Check == nil && c.answer != nil && !c.route.Succeeded(c.answer) {
+	if c.route.Check == nil && c.Answer != nil && c.Answer.NeverRan() == nil && !c.route.Succeeded(c.Answer) && !c.route.WasDeclined(c.Answer) {
 		advice = "Do not try an alternative. This route has no check, so a person must settle the call: see intentledger claims."
 	}
 	return &reply{
-		outcome: outcomeUnknown, status: http.StatusGatewayTimeout, token: c.token, retryAfter: time.Second,
+		outcome: outcomeUnknown, status: http.StatusGatewayTimeout, token: c.Token, retryAfter: time.Second,
 		problem: problem{Error: "unknown", Message: "Outcome unknown: " + why + ". " + advice},
 	}
 }

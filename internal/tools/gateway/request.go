@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/segmentio/encoding/json"
 
@@ -20,6 +21,9 @@ import (
 )
 
 const formType = "application/x-www-form-urlencoded"
+
+// rawMark ends a stored request's or receipt's JSON, if bytes follow that would not fit in base64. No JSON has it.
+var rawMark = []byte{0}
 
 // request is a call as a claim stores it: without its token, and without credentials. The first send and a check's
 // repeat are both made from it, so they are the same bytes.
@@ -31,6 +35,14 @@ type request struct {
 	TokenAt string            `json:"token_at,omitempty"` // The place of its token, if it went with one.
 	// The names of its other headers that may have chosen the account. Their values may be secret.
 	Unstored []string `json:"unstored,omitempty"`
+	// Short digests of those values, by which another request is told from a repeat.
+	Digests map[string]string `json:"digests,omitempty"`
+	// The values in Headers that are no UTF-8, such as a name in Latin-1. JSON would change them.
+	RawHeaders map[string][]byte `json:"raw_headers,omitempty"`
+	// What the agent had put in the token's place, if that names the call.
+	Displaced string `json:"displaced,omitempty"`
+	// The white space before and after a JSON body, if there is any.
+	Margins *[2]string `json:"margins,omitempty"`
 	// At most one of these is the body.
 	JSON  json.RawMessage `json:"json,omitempty"`
 	Form  string          `json:"form,omitempty"`
@@ -46,7 +58,7 @@ func (q *request) setBody(body []byte, reads func(field string) bool) (err error
 	saysJSON := strings.HasSuffix(mediaType, "/json") || strings.HasSuffix(mediaType, "+json")
 	switch {
 	case len(body) == 0:
-	case bytes.HasPrefix(trimmed, []byte("{")) && (saysJSON || mediaType == "" || mediaType == formType || json.Valid(trimmed)):
+	case bytes.HasPrefix(trimmed, []byte("{")) && (saysJSON || mediaType == "" || mediaType == formType || jsondoc.Valid(trimmed)):
 		q.JSON = trimmed
 		q.parsed, err = jsondoc.ParseOuter(trimmed, reads)
 	case bytes.HasPrefix(trimmed, []byte("[")) && saysJSON:
@@ -61,6 +73,10 @@ func (q *request) setBody(body []byte, reads func(field string) bool) (err error
 	}
 	if err != nil {
 		return fmt.Errorf("the body cannot be read: %w", err)
+	}
+	if q.JSON != nil && len(trimmed) < len(body) {
+		start := bytes.IndexByte(body, trimmed[0])
+		q.Margins = &[2]string{string(body[:start]), string(body[start+len(trimmed):])}
 	}
 	return nil
 }
@@ -125,21 +141,56 @@ func (q *request) isForm() bool {
 // encode does not scan the JSON body again, nor respell it.
 func (q *request) encode() []byte {
 	rest := *q
-	rest.JSON = nil
-	data := jsondoc.Encode(&rest)
-	if q.JSON == nil {
-		return data
+	rest.JSON, rest.RawHeaders = nil, map[string][]byte{}
+	for name, value := range q.Headers {
+		if isNotText(value) {
+			rest.RawHeaders[name] = []byte(value)
+		}
 	}
-	return slices.Concat(data[:len(data)-1], []byte(`,"json":`), q.JSON, []byte("}"))
+	data := jsondoc.Encode(&rest)
+	switch {
+	case q.JSON != nil:
+		return slices.Concat(data[:len(data)-1], []byte(`,"json":`), q.JSON, []byte("}"))
+	case q.Bytes != nil && len(data) > jsondoc.MaxPayload:
+		rest.Bytes = nil
+		return slices.Concat(jsondoc.Encode(&rest), rawMark, q.Bytes)
+	}
+	return data
 }
+
+// isNotText is also true of a value that has U+FFFD, which JSON puts in place of other bytes.
+func isNotText(value string) bool { return strings.ContainsRune(value, utf8.RuneError) }
 
 // storedRequest is nil unless a gateway made the claim.
 func storedRequest(claim *client.Claim) *request {
 	q := new(request)
-	if jsondoc.Parse(claim.Request, q) != nil || q.Method == "" || !strings.HasPrefix(q.Path, "/") {
+	text, raw, hasRaw := bytes.Cut(claim.Request, rawMark)
+	if jsondoc.Parse(text, q) != nil || q.Method == "" || !strings.HasPrefix(q.Path, "/") {
 		return nil
 	}
+	if hasRaw {
+		q.Bytes = raw
+	}
+	for name, value := range q.Headers {
+		if raw, has := q.RawHeaders[name]; has {
+			q.Headers[name] = string(raw)
+		} else if isNotText(value) { // Its true value was never stored.
+			q.Unstored = append(q.Unstored, name)
+		}
+	}
 	return q
+}
+
+// hasBody compares with the body that an API got, which may have a token in its place.
+func (q *request) hasBody(body []byte, token *place) bool {
+	theirs := &request{Headers: q.Headers}
+	if len(body) == 0 || theirs.setBody(body, func(string) bool { return true }) != nil {
+		return false
+	}
+	if token != nil && token.source == rules.FromBody {
+		theirs.remove(*token)
+	}
+	return q.hasBodyOf(theirs)
 }
 
 // repeats compares by value, since clients differ in the order of fields, and in what they call a body's type.
@@ -149,9 +200,11 @@ func (q *request) repeats(earlier *request) bool {
 	headers, earlierHeaders := maps.Clone(q.Headers), maps.Clone(earlier.Headers)
 	delete(headers, "Content-Type")
 	delete(earlierHeaders, "Content-Type")
-	if q.Method != earlier.Method || !slices.Equal(path, earlierPath) || !reflect.DeepEqual(pairs(q.Query), pairs(earlier.Query)) || !maps.Equal(headers, earlierHeaders) {
-		return false
-	}
+	return q.Method == earlier.Method && slices.Equal(path, earlierPath) && reflect.DeepEqual(pairs(q.Query), pairs(earlier.Query)) &&
+		maps.Equal(headers, earlierHeaders) && q.hasBodyOf(earlier)
+}
+
+func (q *request) hasBodyOf(earlier *request) bool {
 	if fields := q.fields(); fields != nil {
 		return reflect.DeepEqual(fields, earlier.fields())
 	}
@@ -179,9 +232,12 @@ func (q *request) outgoing(ctx context.Context, base *url.URL, header http.Heade
 		}
 	}
 	body := filled.Bytes
-	if filled.JSON != nil {
+	switch {
+	case filled.Margins != nil:
+		body = slices.Concat([]byte(filled.Margins[0]), filled.JSON, []byte(filled.Margins[1]))
+	case filled.JSON != nil:
 		body = filled.JSON
-	} else if filled.Form != "" {
+	case filled.Form != "":
 		body = []byte(filled.Form)
 	}
 	out, err := http.NewRequestWithContext(ctx, q.Method, "", bytes.NewReader(body))

@@ -76,7 +76,7 @@ func (r *route) isActingGet() bool {
 // firstStatus is for an answer that the gateway makes up, since the API's own was lost.
 func firstStatus(matchers rules.Matchers) int {
 	for _, m := range matchers {
-		if m.Status != nil && isSuccess(*m.Status) {
+		if m.Status != nil && *m.Status/100 == 2 {
 			return *m.Status
 		}
 	}
@@ -92,10 +92,9 @@ func (r *route) validate(m *rules.Mistakes, c *Config) {
 	m.Add(r.NothingToUndo && r.Cancel != nil, r.key+".nothing_to_undo", "does not go with a cancel")
 	assumes := rules.ParseIfUnknown(m, r.key, r.IfUnknown, r.Check != nil) == client.AssumeDone
 	m.Add(assumes && r.HasMoney(), r.key+".if_unknown", "never applies to money; give the route a check")
-	validateMatchers(m, r.key, map[string]rules.Matchers{"done": r.Done, "pending": r.Pending}, false)
-	validateMatchers(m, r.key, map[string]rules.Matchers{"declined": r.Declined}, true)
+	validateMatchers(m, r.key, map[string]rules.Matchers{"done": r.Done, "pending": r.Pending, "declined": r.Declined})
 	for i, one := range slices.Concat(r.Done, r.Pending) {
-		m.Add(one.Error || one.Status != nil && !isSuccess(*one.Status), r.key+".done", "entry %d matches an error, and only a 2xx or a 303 can be a success", i)
+		m.Add(one.Error || one.Status != nil && !isSuccess(*one.Status), r.key+".done", "entry %d matches an error, and only a 2xx, a 302 or a 303 can be a success", i)
 	}
 	for _, t := range r.Templates() {
 		r.reads = append(r.reads, t.Refs()...)
@@ -127,6 +126,9 @@ func (r *route) fillDefaults(c *Config) {
 	}
 	if !slices.ContainsFunc(r.Declined, func(m rules.Matcher) bool { return m.Status != nil }) {
 		r.Declined = append(r.Declined, usuallyDeclined...)
+		if k := r.Check; k != nil && k.Unique && !k.Repeats() { // No other copy is ever sent, so another record has the value.
+			r.Declined = append(r.Declined, statuses(http.StatusConflict)...)
+		}
 	}
 }
 
@@ -154,7 +156,7 @@ func (r *route) validateCheck(m *rules.Mistakes, key string) {
 	k := r.Check
 	k.validate(m, key)
 	k.Validate(m, key, rules.Search{Given: k.Request != "", Refs: k.refs, Key: "request", ContentKey: "request"})
-	validateMatchers(m, key, k.Lists(), false)
+	validateMatchers(m, key, k.Lists())
 	m.Add(r.Token == nil && !k.CanGoWithoutToken(), r.key+".token", `is needed, or the check could never find the call. Say where it goes, such as "header.Idempotency-Key" or "body.reference"`)
 	m.Add(r.Pending != nil && k.Request != "" && k.Pending == nil, r.key+".pending", "needs check.pending, or a check would take a pending effect for final")
 	m.Add(k.Request != "" && k.pattern.String() == r.pattern.String(), key+".request", "is the route itself; to check by repeating the call, give key_lifetime instead")
@@ -170,7 +172,7 @@ func (r *route) validateCancel(m *rules.Mistakes, key string) {
 	u.validate(m, key)
 	u.Validate(m, key, "request", u.refs)
 	m.Only(key+".task", u.Task, rules.FromBody, rules.FromQuery, rules.FromHeader, rules.FromPath)
-	validateMatchers(m, key, map[string]rules.Matchers{"cancelled": u.Cancelled, "kept": u.Kept}, false)
+	validateMatchers(m, key, map[string]rules.Matchers{"cancelled": u.Cancelled, "kept": u.Kept})
 	r.reads = append(r.reads, u.refs...)
 }
 
@@ -191,12 +193,11 @@ func (r *route) validateReads(m *rules.Mistakes) {
 	}
 }
 
-func validateMatchers(m *rules.Mistakes, key string, lists map[string]rules.Matchers, goToAgent bool) {
+func validateMatchers(m *rules.Mistakes, key string, lists map[string]rules.Matchers) {
 	for _, name := range rules.Sorted(lists) {
 		for i, one := range lists[name] {
 			key := fmt.Sprintf("%s.%s[%d]", key, name, i)
 			m.Add(one.Code != nil, key+".code", `is for MCP; write "status", or "path": "code" for a field of that name`)
-			m.Add(goToAgent && one.Status != nil && *one.Status/100 == 3, key+".status", "is a redirect, which the agent would follow past the gateway")
 		}
 	}
 }

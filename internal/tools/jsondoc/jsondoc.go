@@ -24,6 +24,9 @@ type Readings []any
 
 // Parse decodes data, which may then be overwritten.
 func Parse(data []byte, into any) error {
+	if isDeeperThan(maxStoredDepth, data) {
+		return errTooDeep
+	}
 	rest, err := json.Parse(data, into, json.UseNumber|json.DontMatchCaseInsensitiveStructFields)
 	if err == nil && len(rest) > 0 {
 		return json.Unmarshal(data, new(json.RawMessage)) // It names what trails the value.

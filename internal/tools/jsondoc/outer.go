@@ -21,6 +21,9 @@ func ParseOuter(data []byte, wanted func(name string) bool) (any, error) {
 	if !isObject || !utf8.Valid(data) {
 		return nil, errNotJSON
 	}
+	if isDeeperThan(maxDepth, data) {
+		return nil, errTooDeep
+	}
 	fields := Object{}
 	next := func(mark string, into any) (ok bool) {
 		var err error
@@ -50,8 +53,22 @@ func ParseOuter(data []byte, wanted func(name string) bool) (any, error) {
 	return fields, nil
 }
 
+// Fields returns those of an object, still encoded, or nil for any other text. They share data's memory.
+func Fields(data []byte) (fields map[string]json.RawMessage) {
+	if !Valid(data) {
+		return nil
+	}
+	if _, err := json.Parse(data, &fields, json.DontCopyRawMessage); err != nil {
+		return nil
+	}
+	return fields
+}
+
 // ParseList is as strict as ParseOuter, and decodes all.
 func ParseList(data []byte) (list []any, _ error) {
+	if isDeeperThan(maxDepth, data) {
+		return nil, errTooDeep
+	}
 	if Parse(data, &list) != nil || !utf8.Valid(data) {
 		return nil, errNotJSON
 	}

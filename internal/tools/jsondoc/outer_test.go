@@ -34,3 +34,18 @@ func TestANameThatIsGivenTwiceIsRefusedWhereItIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestDeepNestingIsRefusedBeforeItIsRead(t *testing.T) {
+	nested := func(depth int) []byte {
+		return []byte(`{"text":"\"` + strings.Repeat("[", 2000) + `","a":` + strings.Repeat("[", depth-1) + strings.Repeat("]", depth-1) + "}")
+	}
+	all := func(string) bool { return true }
+	if _, err := ParseOuter(nested(1000), all); err != nil || !Valid(nested(1001)) {
+		t.Errorf("a request at the limit is refused, or its stored copy is: %v", err)
+	}
+	_, outerErr := ParseOuter(nested(1001), all)
+	_, listErr := ParseList([]byte(strings.Repeat("[", 1001) + strings.Repeat("]", 1001)))
+	if outerErr == nil || listErr == nil || Parse(nested(2000), new(any)) == nil || Valid(nested(2000)) || Fields(nested(2000)) != nil {
+		t.Errorf("something deeper was read: %v, %v", outerErr, listErr)
+	}
+}

@@ -29,6 +29,12 @@ func (c *call) findTarget(ctx context.Context) (*client.Claim, error) {
 		return claim.State == v1.ClaimState_CLAIM_STATE_COMMITTED && claim.Provider == c.tool.Provider
 	})
 	picked := where(candidates, c.names)
+	if len(picked) == 0 && c.tool.IsFollowUp() {
+		parts := where(claims, func(part *client.Claim) bool { return rules.AddsToSale(part) && c.namesCall(part) })
+		picked = where(candidates, func(sale *client.Claim) bool {
+			return slices.ContainsFunc(parts, func(part *client.Claim) bool { return isPartOf(sale, part) })
+		})
+	}
 	if len(picked) == 0 && c.effect.Purpose == client.Release { // The ledger hands a repeat the release that ended its hold.
 		if released := where(claims, c.hasReleased); len(released) > 0 {
 			return released[len(released)-1], nil
@@ -89,7 +95,7 @@ func (c *call) aimAmendment(ctx context.Context, a *client.Attempt, e *client.Ef
 	c.session.noteRetry(c.step.Task, c.wish)
 	if c.tool.IsFollowUp() {
 		e.Of = now.Token
-		return keep(ctx, a, standing)
+		return rules.Keep(ctx, a, standing)
 	}
 	if c.missedLastChange() {
 		// The claim names a base that is amended already. The ledger replays it if it repeats
@@ -101,7 +107,7 @@ func (c *call) aimAmendment(ctx context.Context, a *client.Attempt, e *client.Ef
 		return correction{notDone("%v. Correct that and call again, or tell the user.", err)}
 	}
 	e.Amends = now.Token
-	return keep(ctx, a, standing) // An amendment makes no further effect, so none of them is in its way.
+	return rules.Keep(ctx, a, standing) // An amendment makes no further effect, so none of them is in its way.
 }
 
 // missedLastChange reports that the target has been amended, and the model has not shown that it knows.
@@ -110,8 +116,10 @@ func (c *call) missedLastChange() bool {
 }
 
 // names reports whether the call's arguments are those that its tool's amends gives for an effect.
-func (c *call) names(claim *client.Claim) bool {
-	wanted, err := c.config.argumentsFor(c.tool.Amends, original(claim))
+func (c *call) names(claim *client.Claim) bool { return c.namesCall(original(claim)) }
+
+func (c *call) namesCall(claim *client.Claim) bool {
+	wanted, err := c.config.argumentsFor(c.tool.Amends, claim)
 	for name, value := range wanted {
 		if !sameValue(value, c.args[name]) {
 			return false

@@ -21,6 +21,8 @@ type answer struct {
 	status int // Over HTTP.
 	// neverRan is set, along with err, if it is certain that the tool did nothing. It says why.
 	neverRan error
+	// isRefusal is set for a tool's own error, if a check could take another's record for this call's.
+	isRefusal bool
 	// fields are those that a receipt has beside its result.
 	fields object
 }
@@ -31,7 +33,7 @@ func (a answer) NeverRan() error { return a.neverRan }
 func (a answer) IsRefusal() bool {
 	wire := upstreamError(a.err)
 	isBadRequest := wire != nil && slices.Contains([]int64{jsonrpc.CodeParseError, jsonrpc.CodeInvalidRequest, jsonrpc.CodeMethodNotFound, jsonrpc.CodeInvalidParams}, wire.Code)
-	return isBadRequest || a.asks() || rules.IsRefusal(a.status)
+	return a.isRefusal || isBadRequest || a.asks() || rules.IsRefusal(a.status)
 }
 
 func (a answer) asks() bool {

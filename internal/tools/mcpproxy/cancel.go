@@ -100,7 +100,8 @@ func (c *Config) offersCancel(claim *client.Claim) bool {
 // it must not pass the first call's amount once the total may be another. all is the task's claims.
 func (c *Config) cancelsWhole(claim *client.Claim, all []*client.Claim) bool {
 	if len(claim.Amended) == 0 {
-		return true
+		t := c.toolOf(claim)
+		return t == nil || !t.PassesOldAmount(c.Providers[claim.Provider].Cancel.Arguments.Refs(), c.scopeOf(claim), claim)
 	}
 	amendments := where(all, func(part *client.Claim) bool { return isPartOf(claim, part) && part.Token != claim.Amended[0].Token })
 	for _, amendment := range amendments {
@@ -186,7 +187,7 @@ func (p *Proxy) cancelEffect(ctx context.Context, tool string, given object, cit
 	if err != nil {
 		return notDone("%v. Correct that and call again.", err), false
 	}
-	ctx, stop := context.WithTimeout(ctx, p.config.Wait.Duration+slack)
+	ctx, stop := context.WithTimeout(ctx, p.config.Wait.Duration+rules.Slack)
 	defer stop()
 	claims, err := p.claims(ctx, task)
 	if err != nil {

@@ -133,7 +133,7 @@ func TestATokenNeverTakesThePlaceOfAnArgument(t *testing.T) {
 
 func TestACallThatRunsOutOfTimeWarnsAgainstAnAlternative(t *testing.T) {
 	c := &call{Proxy: &Proxy{link: &link{log: slog.New(slog.DiscardHandler)}}, params: &mcp.CallToolParamsRaw{}}
-	if told := string(jsondoc.Encode(c.refusal(t.Context(), errNoAnswer))); !strings.Contains(told, "do not try an alternative") {
+	if told := string(jsondoc.Encode(c.refusal(t.Context(), rules.ErrNoAnswer))); !strings.Contains(told, "do not try an alternative") {
 		t.Errorf("the model is told %s", told)
 	}
 }

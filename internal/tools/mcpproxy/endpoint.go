@@ -71,6 +71,11 @@ func NewEndpoint(ctx context.Context, c *Config, room *rules.Room, log *slog.Log
 	return &Endpoint{config: c, log: log, first: first, handler: mcp.NewStreamableHTTPHandler(server, options)}, nil
 }
 
+// LongestCall is how long a tool call may take, with all its waits.
+func (c *Config) LongestCall() time.Duration {
+	return waitsInACall*(c.Wait.Duration+rules.Slack) + c.Timeout.Duration
+}
+
 // Close disconnects from the upstream. Run must have returned, if it was called.
 func (e *Endpoint) Close() { e.first.Close() }
 
@@ -131,6 +136,7 @@ func (e *Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // withHeaders returns the configuration with a request's headers as fixed text in the names of its tasks.
 func (c *Config) withHeaders(header http.Header) (_ *Config, err error) {
 	own := *c
+	own.asWritten, own.header = c, url.Values(header)
 	if own.Task, err = taskWith(c.Task, header); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
@@ -44,9 +45,10 @@ func (s *eventSieve) nextEvent() (event []byte) {
 	for line := []byte("?"); len(line) > 0 && s.err == nil; {
 		line, s.err = s.lines.ReadBytes('\n')
 		line = bytes.TrimRight(line, "\r\n")
-		event = append(append(event, line...), '\n')
-		if value, isData := bytes.CutPrefix(line, []byte("data:")); isData {
-			data = append(append(data, value...), '\n')
+		if name, value, _ := bytes.Cut(line, []byte(":")); string(name) == "data" {
+			data = append(append(data, value...), ' ') // In JSON that is as good as a line break.
+		} else if len(line) > 0 {
+			event = append(append(event, line...), '\n')
 		}
 	}
 	if data = bytes.TrimSpace(data); len(data) > 0 {
@@ -57,6 +59,7 @@ func (s *eventSieve) nextEvent() (event []byte) {
 		if response, isResponse := message.(*jsonrpc.Response); isResponse && response.ID == s.id {
 			s.end(response)
 		}
+		event = slices.Concat(event, []byte("data: "), data, []byte("\n"))
 	}
 	return append(event, '\n')
 }

@@ -10,14 +10,13 @@ import (
 )
 
 func (p *Proxy) claims(ctx context.Context, task string) ([]*client.Claim, error) {
-	return rules.Claims(ctx, p.ledger, task)
+	return rules.Claims(ctx, p.ledger, task, func(*client.Claim) bool { return true })
 }
 
 // onRecord returns the task's effects that are wanted, oldest first. The refusal's own claims are
 // the second choice, since it leaves out payloads and long tails.
 func (c *call) onRecord(ctx context.Context, holders []*client.Claim, wanted func(*client.Claim) bool) []*client.Claim {
-	claims, _ := c.claims(ctx, c.step.Task)
-	if claims = where(claims, wanted); len(claims) > 0 {
+	if claims, _ := rules.Claims(ctx, c.ledger, c.step.Task, wanted); len(claims) > 0 {
 		return claims
 	}
 	return holders

@@ -12,6 +12,7 @@ import (
 
 	"intentledger/client"
 	"intentledger/internal/tools/jsondoc"
+	"intentledger/internal/tools/rules"
 )
 
 // failure is a tool error, which hosts show to the model. A protocol error they often do not.
@@ -111,9 +112,12 @@ func (c *call) standsNow(err error) string {
 
 // taskArguments are the call's values for the top-level task's placeholders.
 func (c *call) taskArguments() object {
-	args, own := object{}, c.tool.Task.Refs()
-	for i, ref := range c.config.Task.Refs() {
-		args = jsondoc.With(args, ref.Path, jsondoc.At(c.args, own[i].Path))
+	file, values := cmp.Or(c.config.asWritten, c.config), rules.Scope{rules.FromArgs: c.args, rules.FromHeader: c.config.header}
+	args, own := object{}, file.Tools[c.params.Name].Task.Refs()
+	for i, ref := range file.Task.Refs() {
+		if ref.Source == rules.FromArgs {
+			args = jsondoc.With(args, ref.Path, values.Value(own[i]))
+		}
 	}
 	return args
 }

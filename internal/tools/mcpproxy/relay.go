@@ -3,7 +3,9 @@ package mcpproxy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"reflect"
+	"runtime/debug"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 )
@@ -33,7 +35,7 @@ func (p *Proxy) newServer() *mcp.Server {
 	}
 	p.announceLogging(options.Capabilities)
 	server := mcp.NewServer(cmp.Or(hello.ServerInfo, identity), options)
-	server.AddReceivingMiddleware(p.relay, p.passLogLevel)
+	server.AddReceivingMiddleware(p.survivePanic, p.relay, p.passLogLevel)
 	return server
 }
 
@@ -47,6 +49,19 @@ func withoutNotifications(has *mcp.ServerCapabilities) *mcp.ServerCapabilities {
 		quiet.Resources = new(mcp.ResourceCapabilities)
 	}
 	return quiet
+}
+
+// survivePanic does for one request what net/http does for its handlers. The MCP SDK's run in goroutines of their own.
+func (p *Proxy) survivePanic(next mcp.MethodHandler) mcp.MethodHandler {
+	return func(ctx context.Context, method string, req mcp.Request) (result mcp.Result, err error) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				p.log.Error("a request ended in a panic", "method", method, "cause", cause, "stack", string(debug.Stack()))
+				result, err = nil, errors.New("the proxy failed on this request, so its outcome is unknown; do not try an alternative, and tell the user")
+			}
+		}()
+		return next(ctx, method, req)
+	}
 }
 
 func (p *Proxy) relay(next mcp.MethodHandler) mcp.MethodHandler {

@@ -56,6 +56,9 @@ func withoutIn(root, schema object, path string, depth int) object {
 }
 
 func validator(schema any) (*jsonschema.Resolved, error) {
+	if err := refuseLoops(schema); err != nil {
+		return nil, err
+	}
 	var s jsonschema.Schema
 	if err := s.UnmarshalJSON(jsondoc.Encode(schema)); err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -63,6 +64,12 @@ func (c *call) refuseUnseen(needs []*client.Claim, refund string) *mcp.CallToolR
 		token = c.needsToken(needs, nil)
 		refusal = notDone("this amount is not the total of what stands, and another call for this task may not have gone as asked, so this one was not sent. What stands:\n%s\nOnly if this call is right even so, call again with %q: %q.",
 			cmp.Or(c.describe(needs, c.taskArguments()), "Nothing."), despite, token)
+	case len(gone) == 0 && c.paysForNothing():
+		if own := c.refuseAfterFailure(); own != nil {
+			return own
+		}
+		token = c.needsToken(nil, nil)
+		refusal = notDone("no booking stands in this task, so this payment was not sent. If one has failed, put that right first. Only if this call is right even so, call again with %q: %q.", despite, token)
 	case len(gone) > 0:
 		token = gone[len(gone)-1].Token
 		refusal = c.refuseChanged(gone, "", token)
@@ -148,6 +155,13 @@ func (c *call) doubtsNeeds(needs []*client.Claim, failed []failedCall) bool {
 		}
 		return !c.session.knows(c.step.Task, old)
 	})
+}
+
+// paysForNothing reports a new payment in a task with no booking, though the file has tools whose bookings another call pays. One
+// may have failed at a proxy that could not tell the ledger.
+func (c *call) paysForNothing() bool {
+	books := func(t *tool) bool { return t.Purpose == "book" }
+	return c.paysForAll() && !c.tool.IsFollowUp() && len(c.standingFor()) == 0 && slices.ContainsFunc(slices.Collect(maps.Values(c.config.Tools)), books)
 }
 
 // paysExactlyFor reports that a call's amount is the total of what stands, as when the model has read a refusal and keeps its room.

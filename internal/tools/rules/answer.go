@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"errors"
 	"log/slog"
 
 	"intentledger/client"
@@ -30,8 +29,6 @@ type Answer interface {
 	Unread() error
 }
 
-var errUnclear = errors.New("the answer shows neither success nor a decline")
-
 // Conclude ends an effect's Call. It gives the grant what the answer says, and returns the receipt, a decline, or an error that
 // leaves the call in doubt. Many servers report a failure as {"status": "sold_out"}, so only the rule says what an answer means.
 func (r *Rule) Conclude(a Answer, g *client.Grant, log *slog.Logger) ([]byte, error) {
@@ -40,8 +37,10 @@ func (r *Rule) Conclude(a Answer, g *client.Grant, log *slog.Logger) ([]byte, er
 		return nil, client.Declined(a.NeverRan())
 	case r.WasDeclined(a):
 		return nil, client.Declined(nil)
+	case !r.Succeeded(a) && a.IsRefusal():
+		return nil, client.NeverAssume(a.Unread())
 	case !r.Succeeded(a):
-		return nil, errUnclear
+		return nil, a.Unread()
 	}
 	if amount := r.chargedOrNil(a, log); amount != nil {
 		_ = g.Charged(*amount) // If that write fails, the commit carries the amount.

@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"slices"
 
-	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
 	"intentledger/client/checks"
+	"intentledger/internal/tools/jsondoc"
 )
 
 // A Sender makes the requests of a provider's checks, in one protocol.
@@ -16,6 +16,8 @@ type Sender interface {
 	// SearchFor returns what a search for the claim would send. Equal texts are equal searches.
 	SearchFor(*client.Claim) (string, error)
 	Search(context.Context, *client.Claim) (Answer, error)
+	// Asked returns the values of the claim's request, by the names that a record would give them: all, and those that its search does not go by.
+	Asked(*client.Claim) (all, rest jsondoc.Object)
 	// Repeat sends the claim's own call again, with its token.
 	Repeat(context.Context, *client.Claim) (Answer, error)
 	// RuleOf is nil unless one of the file's rules made the claim.
@@ -66,7 +68,7 @@ func (c Checker) search(miss Matchers) checks.Search {
 		}
 		found, err := yesOrNo(a, slices.Concat(c.Exists, c.Pending, c.Confirmed, c.Ended), miss, c.Throttled)
 		if found && c.Unique {
-			found, err = c.isItsOwn(ctx, claim, c.Ended.Match(a))
+			found, err = c.isItsOwn(ctx, claim, a)
 		}
 		if !found {
 			return nil, false, err
@@ -74,39 +76,6 @@ func (c Checker) search(miss Matchers) checks.Search {
 		return c.readRecord(claim, a)
 	}
 }
-
-var errSharedValue = errors.New("another call of the task has the same value in the field that is said to be unique, so a person must say whose record it is")
-
-// isItsOwn reports whether what a search by a unique field has found is the claim's. The retry of a call that was
-// void has the same value, and its effect must not be taken for a stray and cancelled. An API may also go on listing
-// what was cancelled, and keep a failed record of a call that it declined.
-func (c Checker) isItsOwn(ctx context.Context, claim *client.Claim, hasEnded bool) (bool, error) {
-	wanted, err := c.SearchFor(claim)
-	if err != nil {
-		return false, err
-	}
-	all, err := AllClaims(ctx, c.Ledger, claim.Task)
-	if err != nil {
-		return false, err
-	}
-	var doubt error
-	for _, other := range all {
-		if other.Token == claim.Token || other.Provider != claim.Provider || isVoid(other) && !hasEnded {
-			continue
-		}
-		if theirs, err := c.SearchFor(other); err != nil || theirs != wanted {
-			continue
-		}
-		hadGone := other.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && other.Fence < claim.Fence
-		if isVoid(claim) && (hasEnded || !hadGone) {
-			return false, nil
-		}
-		doubt = errSharedValue
-	}
-	return doubt == nil, doubt
-}
-
-func isVoid(claim *client.Claim) bool { return claim.State == v1.ClaimState_CLAIM_STATE_VOID }
 
 // readRecord takes an answer that has found the effect.
 func (c Checker) readRecord(claim *client.Claim, a Answer) ([]byte, bool, error) {
@@ -133,9 +102,13 @@ func (c Checker) readRecord(claim *client.Claim, a Answer) ([]byte, bool, error)
 		return receipt, true, checks.ErrConfirmed
 	case c.Confirmed != nil: // A status that the file does not know.
 		return receipt, true, checks.ErrPending
+	case r != nil && r.Done.areContradictedBy(record) && !c.Exists.readAFieldOf(r.Done, a):
+		return nil, false, errNotDone
 	}
 	return receipt, true, nil
 }
+
+var errNotDone = errors.New("the call's record has another value than done asks for; if that is a success too, give the check a confirmed, and if it is a failure, an ended")
 
 func (c Checker) repeat(ctx context.Context, claim *client.Claim) ([]byte, error) {
 	r := c.RuleOf(claim)

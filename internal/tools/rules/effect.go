@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -67,6 +68,23 @@ func (r *Rule) chargedIn(a Answer) (*int64, error) {
 	return &amount, nil
 }
 
+// PassesOldAmount reports a cancellation that would send the amount which its call asked for or was first told, although
+// the ledger has heard another since. It would give back 300 of 309, and the record would say all.
+func (r *Rule) PassesOldAmount(refs Template, call Scope, claim *client.Claim) bool {
+	amountIn := func(t Template) int64 {
+		text, _ := t.Fill(call)
+		amount, err := parseAmount(text, *r.Decimals)
+		if err != nil {
+			return claim.Amount
+		}
+		return amount
+	}
+	return r.Amount != nil && slices.ContainsFunc(refs, func(ref Part) bool {
+		sent := amountIn(Template{ref})
+		return sent != claim.Amount && (sent == amountIn(r.Amount) || sent == amountIn(r.Charged))
+	})
+}
+
 // Intent is as much of a call's intent as can be read, even with an error.
 func (s Slot) Intent(call Scope) (*client.Intent, error) {
 	in := reader{call: call}
@@ -94,6 +112,9 @@ func (r *reader) number(t Template, parse func(string) (int64, error)) int64 {
 
 func (r *reader) intent(s Slot) *client.Intent {
 	intent := &client.Intent{Kind: s.Kind, Subject: r.text(s.Subject)}
+	if r.err == nil && s.Subject != nil && SameName(intent.Subject, "") { // The ledger would take it for every subject.
+		r.err = fmt.Errorf("the subject %+q has nothing that can be seen", jsondoc.Clip(intent.Subject))
+	}
 	if s.From == nil {
 		return intent
 	}
