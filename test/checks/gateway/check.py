@@ -9,10 +9,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 HANDED = "done", "repeated", "kept"
+ASSUMED = "/alerts", "notify"
+WITH_NO_CHECK = {"shop-assumed": "/alerts", "notices": "notify", "shop-unchecked": "/mails"}  # By provider
+UNCLEAR = "before", "after", "hang up", "late"  # The shop's faults that leave a caller with no clear answer
 
 
 def load(folder: Path) -> dict:
-    record = dict(requests={}, made={}, listed=[], gateway=[])
+    record = dict(requests={}, made={}, listed=[], gateway=[], arrived=[], outages=[])
     with open(folder / "record.jsonl") as lines:
         for e in map(json.loads, lines):
             if e["k"] == "sent":
@@ -24,9 +27,13 @@ def load(folder: Path) -> dict:
             elif e["k"] == "cancelled":
                 record["made"][e["id"]]["until"] = e["t"]
             elif e["k"] == "listed":
-                record["listed"] = e["jobs"]
-            elif e["k"] == "gateway":
-                record["gateway"].append(e)
+                record["listed"] = e["claims"]
+            elif e["k"] in ("gateway", "arrived"):
+                record[e["k"]].append(e)
+            elif e["k"] == "no_majority":
+                record["outages"].append([e["t"], math.inf])
+            elif e["k"] == "majority":
+                record["outages"][-1][1] = e["t"]
     return record
 
 
@@ -37,6 +44,10 @@ def of_the_books(record: dict) -> Iterator[tuple]:
         if effect["route"] == "/visits":
             fitters[effect["body"]["subject"], effect["body"]["day"]].append(effect)
     yield from (("made twice", *slot) for slot, effects in slots.items() if len(effects) > 1)  # Nobody sends Despite.
+    asked = {r["route"] for r in record["requests"].values() if r["verb"] == "DELETE"}
+    for number, effect in record["made"].items():
+        if effect["until"] < math.inf and f"{effect['route']}/{number}" not in asked:
+            yield "cancelled unasked", effect["job"], effect["route"]
     for visits in fitters.values():
         for earlier, later in itertools.pairwise(visits):
             if later["t"] < earlier["until"]:
@@ -49,7 +60,7 @@ def of_a_request(r: dict, made: dict, sent: dict) -> Iterator[tuple]:
         yield "sent twice", r["job"], r["attempt"]
     if own and outcome in ("refused", "declined", "repeated", "kept"):
         yield f"it acted, and was told {outcome}", r["job"], r["attempt"]
-    if outcome == "assumed" and r["route"] != "/alerts":
+    if outcome == "assumed" and r["route"] not in ASSUMED:
         yield "assumed without an order", r["job"], r["attempt"]
     if r["verb"] == "DELETE":
         if r["status"] == 204 and made[int(r["route"].rpartition("/")[2])]["until"] > r["answered"]:
@@ -73,6 +84,33 @@ def of_the_causes(record: dict) -> Iterator[tuple]:
             yield "made, though each request for it was told no", e["job"], e["route"]
 
 
+def may_have_died_with_its_mark(r: dict, record: dict) -> bool:
+    """Whether a request's start may be in the log while its gateway could no longer say that nothing was sent."""
+    until = r.get("answered", math.inf)
+    if r["outcome"] not in ("broken", "unknown") or any(a < r["t"] and until < b for a, b in record["outages"]):
+        return False
+    kills = (e["t"] for e in record["gateway"] if e["port"] == r["port"] and e["signal"] != "SIGSTOP")
+    return any(r["t"] - 1 < t < until + 60 for t in kills)
+
+
+def of_the_doubts(record: dict) -> Iterator[tuple]:
+    """A call is assumed only if it left and got no clear answer, and waits for a person only if it left. Or its gateway died."""
+    faults, requests = collections.defaultdict(set), collections.defaultdict(list)
+    for e in record["arrived"]:
+        faults[e["job"], e["route"]].add(e["fault"])
+    for r in record["requests"].values():
+        requests[r["job"], r["route"]].append(r)
+    listed = {(job, WITH_NO_CHECK.get(provider)) for job, provider in record["listed"]}
+    for slot, tries in requests.items():
+        # A good answer is lost too if the gateway is paused, or the ledger is away.
+        if faults[slot] & {"", *UNCLEAR} or any(may_have_died_with_its_mark(r, record) for r in tries):
+            continue
+        if any(r["outcome"] == "assumed" for r in tries):
+            yield "assumed, though it never left or was turned away", *slot
+        if slot in listed and not faults[slot]:
+            yield "left to a person, though it never left", *slot
+
+
 def of_the_end(record: dict) -> Iterator[tuple]:
     """A job that is not listed gets a definite answer, which names what stands."""
     last = {(r["job"], r["route"]): r for r in record["requests"].values() if r["last"]}
@@ -83,7 +121,7 @@ def of_the_end(record: dict) -> Iterator[tuple]:
         if r and effect["until"] == math.inf and effect["t"] < r["t"]:
             told = r["answer"] if r["outcome"] in HANDED else (r["answer"] or {}).get("stands")
             refused_as_another = r["status"] == 409 and r["body"]["text"] != effect["body"]["text"]
-            has_no_record = r["route"] == "/refunds" or (r["route"] == "/alerts" and told is None)  # If it is assumed
+            has_no_record = r["route"] == "/refunds" or (r["route"] in ASSUMED and told is None)
             if told != effect["body"] and r["outcome"] != "assumed" and not (refused_as_another and has_no_record):
                 yield "an effect stands, and its job is not told", r["job"], r["attempt"]
 
@@ -92,7 +130,7 @@ def complaints(record: dict) -> list[tuple]:
     sent = collections.defaultdict(list)
     for effect in record["made"].values():
         sent[effect["attempt"]].append(effect)
-    found = [*of_the_books(record), *of_the_causes(record), *of_the_end(record)]
+    found = [*of_the_books(record), *of_the_causes(record), *of_the_doubts(record), *of_the_end(record)]
     found += [c for r in record["requests"].values() for c in of_a_request(r, record["made"], sent)]
     return found + [("a gateway exited by itself", e["exited"]) for e in record["gateway"] if e["exited"] is not None]
 
@@ -103,7 +141,16 @@ def forgeries(record: dict) -> Iterator[tuple[str, dict]]:
     key, number = done["attempt"], done["answer"]["id"]
     visit = next(e for e in record["made"].values() if e["route"] == "/visits" and e["until"] == math.inf)
     stands = next(r for r in record["requests"].values() if r["last"] and r["outcome"] == "repeated")["attempt"]
+    unsent = done | dict(job="unsent", outcome="refused")
     for complaint, forge in {
+        "cancelled unasked": lambda f: f["made"][number].update(until=0),
+        "assumed, though it never left or was turned away": lambda f: f["requests"].update(
+            unsent=unsent | dict(route="/alerts", outcome="assumed", attempt="unsent")
+        ),
+        "left to a person, though it never left": lambda f: (
+            f["requests"].update(unsent=unsent | dict(route="/mails", attempt="unsent")),
+            f["listed"].append(("unsent", "shop-unchecked")),
+        ),
         "made twice": lambda f: f["made"].update({0: f["made"][number] | {"attempt": None}}),
         "two jobs have one fitter": lambda f: f["made"].update({0: visit | {"job": "other"}}),
         "told of an effect that is not its job's": lambda f: f["made"].pop(number),
@@ -122,9 +169,10 @@ def main(folder: Path) -> int:
     errors = (r["answer"].get("error") if r["outcome"] == "refused" and r["answer"] else "" for r in requests)
     print(dict(collections.Counter(f"{r['outcome']} {e}".strip() for r, e in zip(requests, errors, strict=True))))
     print("effects:", dict(collections.Counter(e["route"] for e in record["made"].values())))
-    print(len(record["made"]), "effects;", len(set(record["listed"])), "jobs are listed")
+    print(len(record["made"]), "effects;", len(dict(record["listed"])), "jobs are listed")
     print("gateways:", dict(collections.Counter(e["signal"] for e in record["gateway"])))
     found = complaints(record)
+    print("complaints:", dict(collections.Counter(complaint[0] for complaint in found)))
     for complaint in found[:20]:
         print("BROKEN:", *complaint)
     missed = [kind for kind, forged in forgeries(record) if kind not in [c[0] for c in complaints(forged)]]
@@ -134,6 +182,6 @@ def main(folder: Path) -> int:
 
 def show(folder: Path, job: str) -> None:
     record = load(folder)
-    for e in sorted([*record["requests"].values(), *record["made"].values()], key=lambda e: e["t"]):
+    for e in sorted([*record["requests"].values(), *record["made"].values(), *record["arrived"]], key=lambda e: e["t"]):
         if e["job"] == job:
             print(json.dumps(e))

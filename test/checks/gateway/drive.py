@@ -21,8 +21,8 @@ from shop import Shop
 SECURED, FLAGS, PARTITIONS = True, [], 12
 CONFIG = Path(__file__).with_name("apis.json")
 # A mail in doubt holds up its task, so it comes last.
-ROUTES = "/payouts", "/alerts", "/refunds", "/tickets", "/pulls", "/visits", "/mails"
-TOOLS = "wire", "file"  # Every third job calls these over MCP instead.
+ROUTES = "/payouts", "/alerts", "/refunds", "/tickets", "/pulls", "/visits", "/rooms", "/mails"
+TOOLS = "wire", "notify", "file"  # Every third job calls these over MCP instead.
 judge, show = check.main, check.show
 
 
@@ -53,6 +53,8 @@ def call_tool(connection, verb, name, arguments, headers):
         return "refused", 409 if record else 503, dict(error="tool", stands=record, text=text)
     if result.get("isError"):
         return "declined", 402, dict(error=text)
+    if "nobody knows" in text:
+        return "assumed", 200, {}
     return "repeated" if "already made" in text else "done", 200, record or dict(text=text)
 
 
@@ -71,7 +73,7 @@ class Gateways:
         while not self.over.wait(random.uniform(1, 5)):
             port, process = random.choice(list(self.processes.items()))
             number = random.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM, signal.SIGSTOP])
-            self.note(k="gateway", signal=number.name, exited=process.poll())
+            self.note(k="gateway", port=port, signal=number.name, exited=process.poll())
             process.send_signal(number)
             if number == signal.SIGSTOP:
                 time.sleep(random.uniform(1, 8))
@@ -83,12 +85,15 @@ class Gateways:
     def send(self, job, verb, path, body=None, last=False):
         """One request at any gateway. It returns the outcome and the answer's body."""
         attempt, outcome, status, answer = uuid.uuid4().hex, "broken", 0, None
-        self.note(k="sent", attempt=attempt, job=job, verb=verb, route=path, body=body, last=last)
-        connection = http.client.HTTPConnection("127.0.0.1", random.choice(list(self.processes)))
+        port = random.choice(list(self.processes))
+        self.note(k="sent", attempt=attempt, port=port, job=job, verb=verb, route=path, body=body, last=last)
+        connection = http.client.HTTPConnection("127.0.0.1", port)
         connection.timeout = 30 if last or random.random() < 0.95 else random.uniform(0.01, 0.3)
         try:
             headers = {"X-Job": job, "X-Try": attempt, "Content-Type": "application/json"}
             outcome, status, answer = (call_tool if path in TOOLS else call_api)(connection, verb, path, body, headers)
+        except ConnectionRefusedError:
+            outcome, status = "refused", 503
         except (OSError, http.client.HTTPException):
             pass
         connection.close()
@@ -113,6 +118,8 @@ def work(gateways, job, dice, last=False):
             body |= dict(job=job)
         if route == "/visits":  # Neighbouring jobs want the same fitter.
             body |= dict(subject=f"fitter-{int(job.split('-')[1]) // 4}", day=f"2031-05-0{fixed.randint(1, 2)}")
+        if route == "/rooms":  # And the same room, which the shop gives to one.
+            body = dict(subject="case", text=body["text"], guest=job, room=str(int(job.split("-")[1]) // 2))
         if route == "/refunds":  # The text is its key, and the sale has room for only one.
             body |= dict(cents=60, paid=100)
         outcome, answer = gateways.insist(job, "POST", route, body, last=last, tries=8 if last else 3)
@@ -163,9 +170,9 @@ def record(cluster, faults, args, folder):
         time.sleep(20)  # The shop's late-call bound
         waiting, cursor, api = [], None, cluster.api()
         while (page := api.call("Review/ListWaiting", cursor=cursor)) is not None:
-            waiting += [one.claim.task for one in page.claims]
+            waiting += [(one.claim.task, one.claim.provider) for one in page.claims]
             if not (cursor := page.next_cursor):
                 break
-        note(k="listed", jobs=waiting)
+        note(k="listed", claims=waiting)
         with ThreadPoolExecutor(args.agents) as pool:
-            list(pool.map(lambda job: work(gateways, job, random, last=True), set(jobs) - set(waiting)))
+            list(pool.map(lambda job: work(gateways, job, random, last=True), set(jobs) - set(dict(waiting))))

@@ -12,11 +12,13 @@ from urllib.parse import parse_qsl, urlparse
 
 TEXTS = {name: {"type": "string"} for name in ("job", "subject", "branch", "key", "ref")}
 SCHEMA = {"type": "object", "properties": TEXTS | {"text": {"type": "integer"}}}
+FAULTS = {"": 86, "before": 2, "after": 3, "hang up": 3, "late": 2, "throttle": 2, "moved": 1.5, "gone": 0.5}  # Percent
+TURNED_AWAY = {"before": 500, "throttle": 429, "moved": 307, "gone": 410}
 MCP_ANSWERS = {
     "initialize": dict(
         protocolVersion="2025-06-18", capabilities=dict(tools={}), serverInfo=dict(name="shop", version="1")
     ),
-    "tools/list": dict(tools=[dict(name=name, inputSchema=SCHEMA) for name in ("wire", "file", "search")]),
+    "tools/list": dict(tools=[dict(name=name, inputSchema=SCHEMA) for name in ("wire", "notify", "file", "search")]),
     "ping": {},
 }
 
@@ -36,7 +38,9 @@ class Shop(ThreadingHTTPServer):
             if key in self.answers:
                 return self.answers[key]
             answer = 402, {"error": "declined"}
-            if random.random() > 0.05:
+            if "room" in body and any(record.get("room") == body["room"] for record in self.made.values()):
+                answer = 409, {"error": "taken"}
+            elif random.random() > 0.05:
                 record = body | {"id": next(self.ids)}
                 self.made[record["id"]], answer = record, (201, record)
                 self.note(k="made", route=route, job=job, attempt=attempt, body=record)
@@ -74,15 +78,16 @@ class Handler(BaseHTTPRequestHandler):
             self.serve_mcp(json.loads(text))
         else:
             names = [self.headers[name] for name in ("X-Job", "X-Try", "Idempotency-Key")]
-            self.serve(lambda: self.server.make(self.path, json.loads(text), *names))
+            self.serve(lambda: self.server.make(self.path, json.loads(text), *names), names[0], self.path)
 
     def serve_mcp(self, message: dict) -> None:
         method, params, envelope = message["method"], message.get("params"), dict(jsonrpc="2.0", id=message.get("id"))
         if "id" not in message:
             self.answer(202, None)
         elif method == "tools/call":
+            name, arguments = params["name"], params["arguments"]
             self.serve(
-                lambda: (200, envelope | dict(result=self.server.call_tool(params["name"], params["arguments"])))
+                lambda: (200, envelope | dict(result=self.server.call_tool(name, arguments))), arguments.get("job"), name
             )
         elif method in MCP_ANSWERS:
             self.answer(200, envelope | dict(result=MCP_ANSWERS[method]))
@@ -99,11 +104,12 @@ class Handler(BaseHTTPRequestHandler):
             return self.answer(405, None)
         self.serve(lambda: self.server.search(*parse_qsl(urlparse(self.path).query)[0]))
 
-    def serve(self, act: Callable[[], tuple[int, object]]) -> None:
-        fault = random.choices(["", "before", "after", "hang up", "late", "throttle"], [88, 2, 3, 3, 2, 2])[0]
-        fault *= self.server.fails
+    def serve(self, act: Callable[[], tuple[int, object]], job: str | None = None, route: str = "") -> None:
+        fault = random.choices(list(FAULTS), list(FAULTS.values()))[0] * self.server.fails
+        if job:
+            self.server.note(k="arrived", job=job, route=route, fault=fault)
         time.sleep(random.uniform(2.1, 3) if fault == "late" else random.uniform(0, 0.2))
-        status, body = {"before": (500, None), "throttle": (429, None)}.get(fault) or act()
+        status, body = (TURNED_AWAY[fault], None) if fault in TURNED_AWAY else act()
         if fault == "after":
             status, body = 500, None
         if fault != "hang up":
