@@ -119,7 +119,7 @@ type AccountRule = { provider?: string; kind?: string; account?: string; exclusi
 
 type Moved = { provider: string; currency?: string; paid?: string; held?: string; refunded?: string };
 type Spending = Moved & { kind?: string; pending?: string; entries?: string; duplicatesPrevented?: string };
-type SpentEntry = Moved & { atMs: string; task: string; token: string; part?: string; intentKind: string; purpose?: string; actor?: string; prevention?: string };
+type SpentEntry = Moved & { atMs: string; madeAtMs?: string; task: string; token: string; part?: string; intentKind: string; purpose?: string; actor?: string; prevention?: string };
 
 type Responses = {
   "Admin/ListAudit": { records?: { atMs: string; actor: string; namespace: string; kind: string; subject: string; change: string }[] };
