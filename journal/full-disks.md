@@ -48,5 +48,5 @@ That check guesses from the term of the log's last entry, and the full disk had 
 
 - The scheduler calls any task new that is not in memory. So the retry of a task that has long been idle is refused too, even if it would only be told its result.
 - A node that waits for room in its start serves no metrics. That takes a program that keeps filling the disk.
-- A rebuild is not held back by its target's room. The target may fill, and then waits like any other.
+- A target is [passed over](can-store.md) once it is at its reserve. Nobody compares a replica's size with the room beforehand.
 - A full disk that shows only in a sync, as on NFS, was tested only as far as the error's return. Windows reports another error, so its nodes still exit.

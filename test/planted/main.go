@@ -32,6 +32,7 @@ func trials(mostSeeds uint64) []trial {
 		{entryReadBugs, lateConfirmation.catch},
 		{crowdedHoldBugs, crowdedHold.catch},
 		{rareWitnessBugs, witnessScenes.catch},
+		{fullDiskBugs, fullDiskScenes.catch},
 		{bugs, seeds{1, mostSeeds}.catch},
 		{accountBugs, seeds{firstSeedWithStays, mostSeeds}.catch},
 		{plainBugs, seeds{firstSeedWithComplaints, mostSeeds}.catch},

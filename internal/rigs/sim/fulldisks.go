@@ -26,6 +26,7 @@ func (s *shape) shapeForFullDisks() {
 	}
 	faults := []fault{{"all disks fill together", fillUp(all)}, {"some disks fill", fillUp((*world).some)}}
 	s.faults = append(s.faults, slices.Repeat(faults, 1+len(s.faults)/8)...)
+	s.backlogBytes = 4 << 10 // So replicas drop appends beside any slow write.
 }
 
 // leaveRoom fills the rest of a disk with something else. The node's own files then use up what is free, or give room

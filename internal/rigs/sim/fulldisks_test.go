@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/directory"
+	"intentledger/internal/server/lanes"
 	diskroom "intentledger/internal/server/room"
 	"intentledger/internal/server/wire"
 )
@@ -102,5 +105,94 @@ func TestDisksThatAreWhollyFullServeAgainWithTheRoom(t *testing.T) {
 		mend()
 		s.recovers(5*time.Second, 1, s.machines...)
 		s.lists(trip, token)
+	})
+}
+
+// stayFull fills a disk to the last byte, and waits until its partition does without it.
+func (s scene) stayFull(full *machine) (mend func()) {
+	mend = s.leaveRoom(0, full)
+	for _, group := range full.groups() {
+		if group != directory.Group {
+			s.recovers(4*time.Second, group, s.others(full)...)
+		}
+	}
+	s.within(3*time.Second, "its disk counts as stalled", func() bool { return s.vitals(full).DiskStalled })
+	return mend
+}
+
+func backlogOf(m *machine) (bytes int) {
+	for _, l := range m.process.loops {
+		bytes = max(bytes, l.Loop.(interface{ Disk() *lanes.User }).Disk().Backlog())
+	}
+	return bytes
+}
+
+func TestADiskThatStaysFullHoldsLittleMemory(t *testing.T) {
+	shape := set(3, 3, 2)
+	shape.backlogBytes = 256 << 10
+	play(t, shape, func(s scene) {
+		full := pick(s.dice, s.machines...)
+		mend := s.stayFull(full)
+		before := backlogOf(full)
+		s.startClients()
+		s.sleep(8 * time.Second)
+		if s.chance(0.5) { // The others then ask it for its vote, again and again.
+			pick(s.dice, s.others(full)...).kill()
+			s.sleep(8 * time.Second)
+		}
+		after := backlogOf(full)
+		s.expect(after <= before+shape.backlogBytes/16, "what waits for its disk has grown from %d bytes to %d", before, after)
+		mend()
+	})
+}
+
+func TestADiskThatStaysFullStopsNoTaskWhenItsNodeIsShortOfMemory(t *testing.T) {
+	play(t, set(3, 3, 1), func(s scene) {
+		full := pick(s.dice, s.machines...)
+		mend := s.stayFull(full)
+		full.memoryShort, full.growthPerS = true, 1
+		s.sleep(time.Second)
+		s.expect(s.begins(s.history.leader(1), 1), "no task begins")
+		s.book(s.tripIn(1))
+		full.memoryShort, full.growthPerS = false, 0
+		mend()
+	})
+}
+
+func TestADiskThatStaysFullHasItsReplicasRebuilt(t *testing.T) {
+	shape := set(5, 3, 4)
+	shape.repairAfter = 2 * time.Second
+	play(t, shape, func(s scene) {
+		s.startClients()
+		full := pick(s.dice, s.holders(1)...)
+		mend := s.stayFull(full)
+		s.within(20*time.Second, "its replicas are elsewhere", func() bool { return len(full.groups()) == 0 })
+		second := pick(s.dice, s.holders(1)...)
+		second.cutPower()
+		s.recovers(2*time.Second, 1, s.others(full, second)...)
+		mend()
+		s.within(20*time.Second, "it has replicas again", func() bool { return len(full.groups()) > 0 })
+	})
+}
+
+func TestADiskThatStaysFullIsGivenUpAsATarget(t *testing.T) {
+	play(t, set(5, 3, 1), func(s scene) {
+		drained, full := s.stallMove()
+		full.start()
+		defer s.leaveRoom(0, full)()
+		s.within(20*time.Second, "the move has gone elsewhere", func() bool { return len(drained.groups())+len(full.groups()) == 0 })
+	})
+}
+
+func TestADiskThatStaysAtItsReserveIsGivenNoReplica(t *testing.T) {
+	play(t, set(4, 3, 1), func(s scene) {
+		short := s.others(s.holders(1)...)[0]
+		short.space = diskroom.Space{Free: diskReserve * 3 / 4, Reserve: diskReserve}
+		s.sleep(20 * time.Second) // It pings the directory's leader now and then.
+		s.drain(pick(s.dice, s.holders(1)...), false)
+		s.sleep(3 * time.Second)
+		s.expect(!slices.Contains(short.groups(), 1), "it is given the partition")
+		short.space = diskroom.Space{}
+		s.within(20*time.Second, "it is given the partition", func() bool { return slices.Contains(short.groups(), 1) })
 	})
 }

@@ -85,6 +85,7 @@ func (w *world) addMachine(join ...string) {
 		eraseWithin: pick(w.dice, 0, time.Second),
 		member:      &v1.Member{Name: nodeName(i), Site: w.siteOf(i), Rack: fmt.Sprint("r", i%w.racks), Addr: nodeName(i), PeerAddr: nodeName(i)},
 	}
+	m.tuning.Replica.BacklogBytes = w.backlogBytes
 	if w.crowded {
 		m.tuning.Sched.Backlog = pick(w.dice, 1, 4, 16)
 	}

@@ -24,6 +24,7 @@ type shape struct {
 	// Typical times for a packet, a sync, and the loop to notice an event.
 	netTime, diskTime, loopTime time.Duration
 	tiny                        bool    // nodes get tiny pages, caches and thresholds
+	backlogBytes                int     // what may wait for a node's log; 0 for the default
 	lateReads                   float64 // the chance that a read beside a loop reports long after it has run
 
 	length      time.Duration

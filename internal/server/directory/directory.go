@@ -18,6 +18,7 @@ import (
 	"intentledger/internal/server/facts"
 	"intentledger/internal/server/format1"
 	"intentledger/internal/server/ledger"
+	"intentledger/internal/server/peers"
 	"intentledger/internal/server/replica"
 	"intentledger/internal/server/standby"
 	"intentledger/internal/server/storage"
@@ -72,6 +73,8 @@ type Host interface {
 	// Probe starts to ping a member, and reports whether it has left the pings
 	// unanswered since an earlier call.
 	Probe(member uint64) (silent bool)
+	// Health is what a member last said of itself. Every member pings the directory's leader every few seconds.
+	Health(member uint64) *peers.Health
 	// Serves asks whether a group has a leader that a majority follows. It calls done later.
 	Serves(group uint32, done func(bool))
 }
@@ -92,7 +95,8 @@ type Machine struct {
 	planned uint64 // the version
 	// absent lists the members that have held up a move, for as long as they stay silent and
 	// are not lost. Only the leader knows them. Its successor is told again.
-	absent []uint64
+	absent  []uint64
+	fitness fitness
 
 	moves        map[uint32]*move // by group; see stalls.go
 	watchMovesAt time.Duration
@@ -308,8 +312,8 @@ func (m *Machine) Serve(q *call.Request) {
 	case q.Command.GetSighting().GetStalls():
 		m.noteStall(q.Command.GetSighting())
 		q.Answer(&wire.Reply{})
-	case q.Command.GetSighting().GetLost() && !m.host.Probe(q.Command.GetSighting().Member):
-		q.Answer(&wire.Reply{}) // one broken link is no reason to move data
+	case q.Command.GetSighting().GetLost() && !m.seemsLost(q.Command.GetSighting().Member):
+		q.Answer(&wire.Reply{})
 	default:
 		m.replica.Propose(q)
 	}
@@ -348,6 +352,7 @@ func (m *Machine) Saved() {}
 func (m *Machine) Lead(uint64, *wire.Handoff) {
 	m.planned, m.absent, m.known = 0, nil, map[uint64]knownLevel{}
 	m.doubtedAt, m.recoveryDue, m.hurried, m.moves = 0, false, false, map[uint32]*move{}
+	m.fitness = fitness{unfitSince: map[uint64]time.Duration{}}
 	m.places = newPlaces() // An earlier leadership may have added what was never committed.
 }
 
@@ -390,7 +395,7 @@ func (m *Machine) tickPlanner() {
 		return
 	}
 	m.planned, m.planAt = m.state.Version, m.host.Now()+planEvery
-	if targets := Plan(m.state, m.stalledGroups(), m.absent...); len(targets) > 0 {
+	if targets := Plan(m.state, m.stalledGroups(), slices.Concat(m.absent, m.fitness.passedOver)...); len(targets) > 0 {
 		plan := &wire.Replan{Version: m.state.Version, Targets: targets}
 		m.propose(&wire.Command{Kind: &wire.Command_Replan{Replan: plan}})
 	}

@@ -35,6 +35,7 @@ func (m *Machine) watchMoves() {
 		return
 	}
 	m.watchMovesAt = now + planEvery
+	m.watchDisks()
 	for i, placement := range m.state.Placements {
 		group := uint32(i)
 		switch known := m.moves[group]; {

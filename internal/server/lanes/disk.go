@@ -98,6 +98,12 @@ func (u *User) AfterSync(f func()) {
 	u.waiting = append(u.waiting, syncWaiter{needed, f})
 }
 
+// waiterBytes is about what a function that AfterSync has kept holds in memory: a reply, and the message that led to it.
+const waiterBytes = 1 << 10
+
+// Backlog is the memory that waits for the log: all loops' staged entries, and this loop's calls of AfterSync.
+func (u *User) Backlog() int { return u.Log.StagedBytes() + len(u.waiting)*waiterBytes }
+
 // RunSynced runs what AfterSync has kept and is now due. The loop calls it in every pass.
 func (u *User) RunSynced() {
 	done, _ := u.Log.Progress()

@@ -122,7 +122,6 @@ func (n *control) publishCondition() {
 		Line:          n.lines.News(n.now),
 		Backlogged:    n.backlogs.Any(n.now),
 		DistrustsKeys: n.config.DistrustsKeys != nil && n.config.DistrustsKeys(),
-		DiskStalled:   n.diskWatch.Stalled(n.Disk().Disk, n.now),
 	}
 	n.condition.Store(&condition)
 }

@@ -36,6 +36,7 @@ type membership struct {
 	tellLevelAt time.Duration
 	levelStamp  uint64
 	sightAt     time.Duration
+	storedAt    time.Duration   // when the node last could store
 	joining     map[string]bool // the names that this node is asking the directory to admit
 	ending      bool            // with ErrFormerMember
 }
@@ -107,7 +108,7 @@ func (n *control) welcome(from string, g *wire.Greeting) {
 	n.AskGroup(directory.Group, join, shard.Patiently, func(*wire.Reply) { delete(n.joining, self.Name) })
 }
 
-// tickMembership reports neighbours that are lost, and this node's own return.
+// tickMembership reports neighbours that are lost. It reports this node too, if that has long been unable to store, and its return.
 func (n *control) tickMembership() {
 	if n.ending {
 		return
@@ -123,13 +124,20 @@ func (n *control) tickMembership() {
 	n.awaitCopies()
 	n.awaitMembers()
 	n.offerCopies()
+	canStore := n.condition.Load().CanStore()
+	if canStore {
+		n.storedAt = n.now
+	}
 	if n.now < n.sightAt || n.removed() {
 		return
 	}
 	n.sightAt = n.now + sightEvery
 	sight := func(s *wire.Sighting) { n.TellDirectory(&wire.Command{Kind: &wire.Command_Sighting{Sighting: s}}) }
-	if n.dir.Member(n.id).Lost {
+	switch lost := n.dir.Member(n.id).Lost; {
+	case lost && canStore:
 		sight(&wire.Sighting{Member: n.id})
+	case !lost && n.now-n.storedAt > n.config.RepairAfter:
+		sight(&wire.Sighting{Member: n.id, Lost: true})
 	}
 	n.tellSite()
 	if n.Leads(directory.Group) {

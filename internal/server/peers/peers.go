@@ -44,12 +44,20 @@ type Health struct {
 	Strained    bool // It has been overloaded of late.
 	Stalled     bool // Its control loop has just stood still.
 	MemoryShort bool
+	DiskStalled bool          // A write has hung, or has waited for room, for a second or more.
 	Room        room.Level    // On its disk.
 	GrowthPerS  int           // Bytes that its live tasks may gain, or 0 for any number.
 	Load        int           // Requests a second at its leaders.
 	HeldUp      [Causes]Share // Of its work, by each cause.
 	WriteTime   time.Duration // The mean of its log's writes in the last second, or 0 if it had none.
 }
+
+// CanStore is the one verdict on a node's disk. A node that cannot store still answers pings and passes calls on, but
+// otherwise counts as dead: no group waits for its memory, it is given no replicas, and in time its own are rebuilt.
+func (h *Health) CanStore() bool { return !h.DiskStalled }
+
+// TakesReplicas also needs the disk to be above its reserve, which is kept for the work under way.
+func (h *Health) TakesReplicas() bool { return h.CanStore() && h.Room < room.Short }
 
 // RestingLoad is the Load of a node that wants no leaderships, whatever it serves.
 const RestingLoad = math.MaxInt32

@@ -162,7 +162,7 @@ func (r *Replica) roomForEntry() bool {
 	for i := range r.proposals {
 		bytes += r.proposals[i].bytes
 	}
-	return len(r.proposals) < maxProposals && bytes < maxProposedBytes && r.queued.HasRoom()
+	return len(r.proposals) < maxProposals && bytes < maxProposedBytes && r.queued.HasRoom() && !r.logIsFull()
 }
 
 // Judge gives a slice of time to each job, to the confirmed reads, and to the writes that are due.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"intentledger/internal/server/partition"
@@ -9,6 +10,9 @@ import (
 )
 
 // This file tells the scheduler what the node knows, and the node what the scheduler has found.
+
+// mostReplicas is how many a group has at most, between moves.
+const mostReplicas = 5
 
 func (s *Shard) limitGrowth() {
 	growthPerS, leaders := 0, 0
@@ -19,9 +23,10 @@ func (s *Shard) limitGrowth() {
 	}
 	for _, r := range s.replicas {
 		r.Writes().Leaders = leaders
-		short, groupsGrowth := s.memoryFor(r)
+		members := s.countedOn(r, make([]uint64, 0, mostReplicas))
+		short, groupsGrowth := s.memoryFor(members)
 		r.Writes().MemoryShort, r.Writes().GrowsFreely = short && r.Serving(), groupsGrowth == 0
-		r.Writes().Room, r.Writes().FullNode = s.roomFor(r)
+		r.Writes().Room, r.Writes().FullNode = s.roomFor(r, members)
 		r.Writes().AwaitsRebuild = r.OutpacesRebuild()
 		growthPerS = slower(growthPerS, groupsGrowth)
 		if short {
@@ -57,44 +62,51 @@ func (s *Shard) tickScheduler() {
 	s.wasOverloaded = overloaded
 }
 
-// memoryFor asks every node that holds a group which is led here, since followers keep its live tasks in memory too.
-func (s *Shard) memoryFor(r *replica.Replica) (short bool, growthPerS int) {
+// countedOn appends the members that a group's writes count on, or only this node if it does not lead the group. Silent
+// members are left out. So are those that cannot store, which take no more entries, unless the others are no majority.
+func (s *Shard) countedOn(r *replica.Replica, ids []uint64) []uint64 {
+	if !r.Serving() {
+		return append(ids, s.id)
+	}
+	members, storing := s.dir.Placements[r.Group()].Target, 0
+	for _, id := range members {
+		if !s.Silent(id) {
+			ids = append(ids, id)
+			if s.healthOf(id).CanStore() {
+				storing++
+			}
+		}
+	}
+	if storing < len(ids) && storing > len(members)/2 {
+		return slices.DeleteFunc(ids, func(id uint64) bool { return !s.healthOf(id).CanStore() })
+	}
+	return ids
+}
+
+// memoryFor asks this node and each of a group's members, since followers keep its live tasks in memory too.
+func (s *Shard) memoryFor(members []uint64) (short bool, growthPerS int) {
 	own := s.Node.Condition()
 	short, growthPerS = own.MemoryShort, own.GrowthPerS
-	if !r.Serving() {
-		return short, growthPerS
-	}
-	for _, id := range s.dir.Placements[r.Group()].Target {
-		if id == s.id {
-			continue
-		}
-		if peer := s.link(id).Status(); !peer.Silent {
-			short, growthPerS = short || peer.MemoryShort, slower(growthPerS, peer.GrowthPerS)
-		}
+	for _, id := range members {
+		health := s.healthOf(id)
+		short, growthPerS = short || health.MemoryShort, slower(growthPerS, health.GrowthPerS)
 	}
 	return short, growthPerS
 }
 
 // roomFor returns the level of the disks that a group which is led here needs. If that is short, it names one.
-func (s *Shard) roomFor(r *replica.Replica) (level room.Level, fullNode string) {
+func (s *Shard) roomFor(r *replica.Replica, members []uint64) (level room.Level, fullNode string) {
 	if !r.Serving() {
 		return room.Ample, ""
 	}
 	var census room.Census
 	var oneAt [room.Levels]uint64
-	members := s.dir.Placements[r.Group()].Target
 	for _, id := range members {
-		if level = s.Node.Condition().Room; id != s.id {
-			peer := s.link(id).Status()
-			if peer.Silent {
-				continue
-			}
-			level = peer.Room
-		}
+		level = s.healthOf(id).Room
 		census[level]++
 		oneAt[level] = id
 	}
-	if level = census.OfMajority(len(members)); level < room.Short {
+	if level = census.OfMajority(len(s.dir.Placements[r.Group()].Target)); level < room.Short {
 		return level, ""
 	}
 	return level, s.dir.Member(oneAt[level]).GetName()

@@ -9,6 +9,7 @@ import (
 	"intentledger/internal/server/chores"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/loop"
+	"intentledger/internal/server/peers"
 	"intentledger/internal/server/replica"
 	"intentledger/internal/server/wire"
 )
@@ -33,6 +34,8 @@ func (h replicaHost) Work(work func() error, done func())  { h.s.disk.Work(work,
 func (h replicaHost) Fetch(work func() error, done func()) { h.s.env.Run(loop.ReadLane, work, done) }
 func (h replicaHost) Spent() time.Duration                 { return h.s.env.Spent() }
 func (h replicaHost) DiskStalled() bool                    { return h.s.Node.Condition().DiskStalled }
+func (h replicaHost) LogBacklog() int                      { return h.s.disk.Backlog() }
+func (h replicaHost) MemoryShort() bool                    { return h.s.Node.Condition().MemoryShort }
 func (h replicaHost) Reopen(r *replica.Replica)            { h.s.reopen(r) }
 func (h replicaHost) Wake(r *replica.Replica)              { h.s.wake(&h.s.groups[r.Group()]) }
 
@@ -99,6 +102,8 @@ func (h directoryHost) Probe(member uint64) bool {
 	return peer.Status().Silent || peer.Status().Deaf
 }
 
+func (h directoryHost) Health(member uint64) *peers.Health { return h.s.healthOf(member) }
+
 func (h directoryHost) Serves(group uint32, done func(bool)) {
 	h.s.askLater(group, Inspection(), func(reply *wire.Reply) { done(reply.Result.GetError() == nil) })
 }
@@ -119,8 +124,6 @@ func (c *Config) idleShare(replicas, more int) int {
 }
 
 func (h partitionHost) DistrustsKeys() bool { return h.s.Node.Condition().DistrustsKeys }
-
-func (h partitionHost) MemoryShort() bool { return h.s.Node.Condition().MemoryShort }
 
 func (h partitionHost) Logger() *slog.Logger { return h.s.Log }
 

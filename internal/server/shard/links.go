@@ -58,6 +58,14 @@ func (s *Shard) link(id uint64) *link {
 // Silent reports whether a member is to be passed over. This node never is.
 func (s *Shard) Silent(id uint64) bool { return id != 0 && id != s.id && s.link(id).Status().Silent }
 
+// healthOf is what a member, which may be this node, has last said of itself. The result must not be changed.
+func (s *Shard) healthOf(id uint64) *peers.Health {
+	if id == s.id {
+		return &s.Node.Condition().Health
+	}
+	return &s.link(id).Status().Health
+}
+
 // Envelope returns what will be sent to a member at the end of this pass.
 func (s *Shard) Envelope(member uint64) *wire.Envelope { return s.envelope(s.link(member)) }
 
@@ -104,7 +112,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 	e.LineMs, e.ToldLineMs = uint32(own.Line.Own.Milliseconds()), uint32(own.Line.Told.Milliseconds())
 	e.HeldUpByCpu, e.HeldUpByLoss = uint32(own.HeldUp[peers.Processor]), uint32(own.HeldUp[peers.Loss])
 	e.HeldUpByRoundTrip, e.HeldUpByDisk = uint32(own.HeldUp[peers.RoundTrip]), uint32(own.HeldUp[peers.Disk])
-	e.Room = uint32(own.Room)
+	e.Room, e.DiskStalled = uint32(own.Room), own.DiskStalled
 	if own.Resting {
 		e.Load = peers.RestingLoad // So nobody offers it a leadership.
 	}
@@ -118,7 +126,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 // HealthOf reads what SendTo has added.
 func HealthOf(e *wire.Envelope) peers.Health {
 	return peers.Health{
-		Leaving: e.Leaving, Strained: e.Strained, Stalled: e.Stalled, MemoryShort: e.MemoryShort, GrowthPerS: int(e.GrowthPerS),
+		Leaving: e.Leaving, Strained: e.Strained, Stalled: e.Stalled, MemoryShort: e.MemoryShort, GrowthPerS: int(e.GrowthPerS), DiskStalled: e.DiskStalled,
 		Load: int(e.Load), WriteTime: time.Duration(e.WriteUs) * time.Microsecond, Room: room.Level(min(e.Room, uint32(room.Scarce))),
 		HeldUp: [...]peers.Share{
 			peers.Processor: peers.Share(e.HeldUpByCpu), peers.Loss: peers.Share(e.HeldUpByLoss),

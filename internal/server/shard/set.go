@@ -53,13 +53,12 @@ type Node interface {
 // Condition is what the control loop has last found out about its own node.
 type Condition struct {
 	peers.Health
-	Resting     bool          // It wants no leaderships.
-	ReturnGap   time.Duration // between two that it asks back
-	Sick        bool
-	Dismissals  int // how often it has sent its clients away
-	DiskStalled bool
-	Line        leases.LineNews
-	Backlogged  bool // As in leases.Backlogs.
+	Resting    bool          // It wants no leaderships.
+	ReturnGap  time.Duration // between two that it asks back
+	Sick       bool
+	Dismissals int // how often it has sent its clients away
+	Line       leases.LineNews
+	Backlogged bool // As in leases.Backlogs.
 	// DistrustsKeys is as in partition.Host.
 	DistrustsKeys bool
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -31,7 +32,7 @@ type segment struct {
 //
 // Any goroutine may use it, but only one at a time may use each GroupLog.
 //
-// The staged frame has no bound of its own: the caller limits what it appends while a Write is out.
+// The staged frame has no bound of its own: callers stop appending when StagedBytes is large.
 type Log struct {
 	locks
 	options      Options
@@ -53,9 +54,10 @@ type Log struct {
 	frame    []byte        // Staged.
 	entries  []stagedEntry // For which it has room.
 	outline  outliner
-	mustSync bool        // The staged changes include one that needs a sync.
-	touched  []*GroupLog // The groups with staged changes.
-	dropped  []*segment  // Those that the staged frame leaves behind.
+	staged   atomic.Int64 // The size of those entries.
+	mustSync bool         // The staged changes include one that needs a sync.
+	touched  []*GroupLog  // The groups with staged changes.
+	dropped  []*segment   // Those that the staged frame leaves behind.
 	out      *Write
 	sealed   uint64 // How many Writes there have been since Open.
 	idle     []byte // The buffer for the frame after this one.
@@ -160,6 +162,9 @@ func (l *Log) Staged() bool {
 	return l.mustSync
 }
 
+// StagedBytes is the size of the entries that the next Write will take. It waits for no lock.
+func (l *Log) StagedBytes() int { return int(l.staged.Load()) }
+
 // Progress counts Writes since Open: those that are done, and those that must be done before all
 // that is staged now is durable.
 func (l *Log) Progress() (done, needed uint64) {
@@ -185,6 +190,7 @@ func (l *Log) stageEntry(group uint32, e *raftpb.Entry) location {
 	at := l.next()
 	at.size = uint32(size)
 	l.entries = append(l.entries, stagedEntry{e, group, len(l.frame)})
+	l.staged.Add(int64(size))
 	l.frame = slices.Grow(l.frame, size)[:len(l.frame)+size]
 	l.outline.skipLast(logBlock(l.frame).body(), size)
 	return at
@@ -237,6 +243,7 @@ func (l *Log) Seal() *Write {
 	s.size += int64(len(l.frame))
 	l.frame, l.idle = append(l.idle[:0], zeros[:frameHeaderSize]...), nil
 	l.entries = make([]stagedEntry, 0, len(l.entries))
+	l.staged.Store(0)
 	l.mustSync, l.touched, l.dropped, l.expiry.removeFile = false, nil, nil, false
 	if l.activeIsDone() {
 		l.startSegment(s.number + 1)
