@@ -9,12 +9,25 @@ A provider's outage or a mass of missed deadlines makes any number of those ([L2
 | Take a watched task for idle, and drive its rechecks from a list in the store | It would need no memory at all. But it changes what followers are told and what the store lists, and helps none of the other waits. |
 | Keep only the name of a task that waits | Chosen. It changes no format and no answer, and each replica decides alone. |
 
-A saved live task with no attempt and a history of up to 64 KiB may be shelved. Such tasks get three times the memory of the idle ones, or as much as those in a shortage.
+A saved live task with no attempt and a history of up to [1 MiB](#large-tasks) may be shelved. Such tasks get three times the memory of the idle ones, or as much as those in a shortage.
 The leader's lists of chores and waiting claims copy their texts, since one string that points into a task keeps all of it in memory.
 A hold passes over shelved tasks, which have no attempt to fence. It takes their highest fence from the cache.
 
 **The cost.** A shelved task is read on the loop. A new leader reads all of its shelved tasks in spare time, before it hands out chores or lists waiting claims.
 A name, and the leader's record of each waiting claim, still take memory.
+
+## Large tasks
+
+The limit was 64 KiB at first, and a task just above it cost its whole size on every replica ([XL3](bugs/XL3-large-waiting-tasks-fill-memory.md)).
+
+| Option | Verdict |
+| --- | --- |
+| Shelve any task, and read it back beside the loop | Not built. Requests and followers can wait for a reader, but chores, lists and a new leader's replay cannot. A task of 200,000 holds would also be read again for each of its checks. |
+| Only drop the history | Not enough. 80 small effects are mostly folded state. |
+| Shelve up to 1 MiB, and drop the history of the rest | Chosen. What stays of a longer task is its folded state, and a summary bounds that at 4,096 facts beyond its open claims. |
+
+The walks that read tasks back counted them, 128 at a time, which would now be up to 128 MiB. They also stop after 2 MiB.
+**The cost** is that one read on the loop may be 64 chunks in place of 4.
 
 ## Watches
 

@@ -33,6 +33,8 @@ type Source interface {
 	// Moving reports whether a claim has changed in a way that is not committed yet. No worker may
 	// see it until then.
 	Moving(task ledger.Key, token string) bool
+	// HasReadEnough reports that further calls of those three should wait for the next tick. Each may read a whole task.
+	HasReadEnough() bool
 	// Cancels says whether a provider's workers have a cancel function, if any has polled.
 	Cancels(p Provider) wire.Cancels
 	UnixMs() int64

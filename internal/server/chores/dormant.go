@@ -91,7 +91,7 @@ func (t *Tracker) rest(now time.Duration, d *duty, until time.Duration) {
 func (t *Tracker) openBundles(now time.Duration, l *link) {
 	for range min(mostWokenAtOnce, mostReadyRechecks-l.ready[laneRecheck].Len()) {
 		b, due := l.dormant.alarms.first(now)
-		if !due {
+		if !due || t.src.HasReadEnough() {
 			return
 		}
 		var w dormantWatch

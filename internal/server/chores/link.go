@@ -197,7 +197,7 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 	for i := range l.ready {
 		for offers := 0; l.ready[i].Len() > 0; offers++ {
 			d := l.ready[i].Front().Value.(*duty)
-			if t.src.Moving(d.task, d.token) {
+			if offers > 0 && t.src.HasReadEnough() || t.src.Moving(d.task, d.token) {
 				break // The next announcement follows within a tick.
 			}
 			if l.onOffer[d.token] != nil {

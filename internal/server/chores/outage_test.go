@@ -29,6 +29,8 @@ func newCallers() *callers {
 
 func (*callers) Settings(chores.Provider) *v1.SetProviderRequest { return nil }
 
+func (*callers) HasReadEnough() bool { return false }
+
 func (*callers) Moving(ledger.Key, string) bool { return true }
 
 func (*callers) Watched(ledger.Key, string) bool { return true }

@@ -39,7 +39,7 @@ type session struct {
 	silence  alarm[*session]
 }
 
-// Announce applies an announcement, whose offers it keeps. It may come twice or late.
+// Announce applies an announcement, of whose offers it keeps copies. It may come twice or late.
 func (q *Queue) Announce(now time.Duration, a *wire.Announcement) *wire.AnnouncementAck {
 	s := q.sessions[a.Partition]
 	switch {
@@ -66,7 +66,7 @@ func (q *Queue) Announce(now time.Duration, a *wire.Announcement) *wire.Announce
 			q.withdraw(s.offers[token])
 		}
 		for _, o := range a.Offers {
-			q.accept(now, s, o)
+			q.accept(now, s, detach(o))
 		}
 	}
 	for _, r := range a.Results {
@@ -81,6 +81,16 @@ func (q *Queue) Announce(now time.Duration, a *wire.Announcement) *wire.Announce
 	ack.HorizonMs = uint32(q.limiter.horizon().Milliseconds())
 	ack.Taken, s.taken = s.taken, nil
 	return ack
+}
+
+// detach makes an offer take only the memory that it is charged for. It points into its task's history, or
+// into the frame that brought it, and would keep all of that. CloneVT would not do, since it shares strings.
+func detach(o *wire.Offer) *wire.Offer {
+	own := &wire.Offer{}
+	if err := own.UnmarshalVTUnsafe(wire.Encode(o)); err != nil {
+		panic(err)
+	}
+	return own
 }
 
 func (q *Queue) accept(now time.Duration, s *session, o *wire.Offer) {

@@ -112,6 +112,8 @@ func (w *world) Watched(task ledger.Key, token string) bool {
 	return c != nil && c.task() == task && c.State == void && c.watched
 }
 
+func (w *world) HasReadEnough() bool { return false }
+
 func (w *world) Moving(ledger.Key, string) bool { return false }
 
 func (w *world) Cancels(chores.Provider) wire.Cancels { return wire.Cancels_CANCELS_YES }

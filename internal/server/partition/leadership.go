@@ -38,6 +38,7 @@ type leadership struct {
 	beganAt     time.Duration
 	// toldOfChores says that the last leader named all the chores that were with workers.
 	toldOfChores bool
+	readBackAtTick uint64
 
 	stuck     stuck
 	searches  tokenSearches
@@ -87,6 +88,12 @@ func (l *leadership) Claim(task ledger.Key, token string) (c *v1.Claim, onlyCall
 func (l *leadership) Watched(task ledger.Key, token string) bool {
 	return l.tasks.Get(task).Task.Watched(token)
 }
+
+// mostReadBack bounds what one tick's chores, or one page of waiting claims, read from the shelf.
+const mostReadBack = 2 << 20
+
+// HasReadEnough implements chores.Source.
+func (l *leadership) HasReadEnough() bool { return l.tasks.ReadBack()-l.readBackAtTick > mostReadBack }
 
 // UnixMs implements chores.Source.
 func (l *leadership) UnixMs() int64 { return l.host.UnixMs() }
@@ -166,6 +173,7 @@ func (l *leadership) poll(q *call.Request, asked *v1.PollChoresRequest) {
 }
 
 func (l *leadership) tickChores(now time.Duration) {
+	l.readBackAtTick = l.tasks.ReadBack()
 	if l.replay == nil { // The tracker takes all claims until its first Flush for those of an earlier leader.
 		for _, note := range l.tracker.Notes(now) {
 			l.propose(call.For(note))

@@ -196,6 +196,7 @@ func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire
 	}
 	page.Total, page.Younger = countIn(list, query.State), l.stuck.countYounger(list, query)
 	after := &stuckClaim{sinceMs: query.After.GetSinceMs(), token: query.After.GetToken(), taskHash: cmp.Or(query.After.GetTaskHash(), math.MaxUint64)}
+	readBefore := l.tasks.ReadBack()
 	list.Ascend(after, func(c *stuckClaim) bool {
 		if l.stuck.ageMs(c) < query.MinAgeMs {
 			return false
@@ -203,7 +204,7 @@ func (l *leadership) listStuck(namespace string, query *wire.WaitingQuery) *wire
 		if query.State != anyState && c.state != query.State || query.OfTask != "" && c.task.Name != query.OfTask {
 			return true
 		}
-		page.More = len(page.Waiters) == int(query.Limit)
+		page.More = len(page.Waiters) == int(query.Limit) || l.tasks.ReadBack()-readBefore > mostReadBack
 		if !page.More && stuckBefore(after, c) {
 			page.Waiters = append(page.Waiters, l.showStuck(now, c))
 		}

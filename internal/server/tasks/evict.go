@@ -13,6 +13,7 @@ type idling struct {
 	ordinary, huge idleList
 	waiting        idleList // Live tasks that may be shelved.
 	shelvedFence   uint64
+	readBack uint64
 
 	mostBusy int // tasks at once, fading
 	fadesAt  time.Duration
@@ -47,11 +48,15 @@ func (c *Cache) idleListOf(s *slot) *idleList {
 	return &c.ordinary
 }
 
+// footprint is the memory that an eviction would free.
 func (s *slot) footprint() int {
-	if s.entry != nil {
-		return s.entry.Task.Footprint()
+	switch {
+	case s.entry == nil:
+		return bufferSizes[s.bufferClass]
+	case s.listed && s.entry.Task.End() > mostShelvedBytes:
+		return s.entry.Task.HistoryBytes()
 	}
-	return bufferSizes[s.bufferClass]
+	return s.entry.Task.Footprint()
 }
 
 func (c *Cache) pushIdle(s *slot) {

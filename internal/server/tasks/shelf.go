@@ -6,6 +6,10 @@ import "intentledger/internal/server/ledger"
 // any number of those. So beyond a limit, the ones that were used longest ago are shelved: the cache keeps only their
 // names, and reads one back from the store when it is asked for. journal/shelved-tasks.md has the reasons.
 
+// mostShelvedBytes of history are read back on the loop in about a millisecond. A longer task keeps its folded state,
+// which does not grow with its payloads, and gives up only its history.
+const mostShelvedBytes = 1 << 20
+
 // waitingPerIdle is how many times the memory of the idle tasks the waiting ones may take, unless memory is short.
 const waitingPerIdle = 3
 
@@ -17,19 +21,17 @@ func (c *Cache) ShelvedFence() uint64 { return c.shelvedFence }
 
 // noteWaiting takes a task that the store lists as live, and shows as it is. Nobody knows yet if a packed one has attempts.
 func (c *Cache) noteWaiting(s *slot) {
-	if s.live && (s.entry == nil || mayBeShelved(&s.entry.Task)) {
+	if s.live && (s.entry == nil || s.entry.Task.Attempts() == 0) {
 		c.pushIdle(s)
 	}
 }
 
-// mayBeShelved leaves out the tasks that would hold the loop for long when they are read back.
-func mayBeShelved(task *ledger.Task) bool {
-	return task.Attempts() == 0 && task.End() <= SmallTaskBytes
-}
+// ReadBack counts the bytes that have been read from the shelf, on the loop.
+func (c *Cache) ReadBack() uint64 { return c.readBack }
 
 // stillWaits holds for a task that has had a check or a note since it was saved, and no attempt. Its save is not put off: a
 // backlog brings thousands of those off the shelf in each second, and only a saved one can go back.
-func (s *slot) stillWaits() bool { return s.listed && s.entry != nil && mayBeShelved(&s.entry.Task) }
+func (s *slot) stillWaits() bool { return s.listed && s.entry != nil && s.entry.Task.Attempts() == 0 }
 
 // mostShelvedAtOnce bounds one eviction to a millisecond or two.
 const mostShelvedAtOnce = 256
@@ -47,9 +49,11 @@ func (c *Cache) Shelve(idleLimit int, inDemand func(ledger.Key) bool) {
 		s := c.slot(c.waiting.oldest)
 		c.removeIdle(s)
 		switch task := c.peek(s, c.key(s)); {
-		case !mayBeShelved(task): // It stays busy until its next save.
+		case task.Attempts() > 0: // It stays busy until its next save.
 		case inDemand(task.Key()):
 			c.pushIdle(s)
+		case task.End() > mostShelvedBytes: // So does this.
+			task.DropHistory()
 		default:
 			c.shelve(s, task)
 		}
@@ -66,6 +70,7 @@ func (c *Cache) shelve(s *slot, task *ledger.Task) {
 func (c *Cache) unshelve(s *slot) {
 	e := newEntry(c.Env, c.sharingNamespace(c.key(s)))
 	e.Task.Load()
+	c.readBack += e.Task.End()
 	c.release(s)
 	s.entry, e.slot = e, s
 	c.pushIdle(s)

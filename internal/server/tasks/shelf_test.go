@@ -65,3 +65,27 @@ func TestAShelvedTaskIsFollowedAndMetOnceByANewLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestATaskThatOnlyWaitsKeepsNoPayloadInMemoryWhateverItsSize(t *testing.T) {
+	for _, steps := range []int{2, 40} {
+		p, task := newPair(t), numbered("waiting", 0)
+		for step := range steps {
+			p.step(task, 1+step, 60<<10)
+		}
+		p.leaveInDoubt(task)
+		want := p.leader.Digest(task)
+		for _, c := range []*storedCache{p.leader, p.follower} {
+			c.checkpoint(func() {})
+			c.Evict(0, func(ledger.Key) bool { return false })
+			if s := c.lookUp(task); !s.shelved() && s.entry.Task.Footprint() > 32<<10 {
+				t.Errorf("a task of %d steps keeps %d bytes", steps, s.entry.Task.Footprint())
+			}
+			if c.Get(task).Task.Digest() != want {
+				t.Errorf("a task of %d steps has changed", steps)
+			}
+		}
+		p.step(task, 1+steps, 10)
+		p.follower.checkpoint(func() {})
+		p.demandStored(task)
+	}
+}
