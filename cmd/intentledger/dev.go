@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"intentledger/internal/server/memory"
 	"intentledger/internal/tools/localcluster"
 )
 
@@ -20,6 +21,7 @@ Starts a cluster on loopback that asks for no key, or resumes the one in DIR. Ea
 process of its own, and node i listens on the base port + 2i. Once every partition can serve,
 DIR/cluster.json lists the nodes, with the command line that starts each.
 
+The nodes share the memory that one would take by default.
 It stays in the foreground, restarts nothing, and stops its nodes when it ends.
 
 Examples:
@@ -28,7 +30,7 @@ Examples:
 
 func runDev(ctx context.Context, args []string) error {
 	f := newFlags("dev", devHelp)
-	var o localcluster.Options
+	o := localcluster.Options{Memory: memory.Share}
 	f.StringVar(&o.Dir, "dir", "", "`DIR` for the nodes' data and logs")
 	f.IntVar(&o.Nodes, "nodes", 3, "number of nodes, `N`")
 	f.IntVar(&o.Racks, "racks", 3, "number of racks, `N`")

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"intentledger/internal/server/memory"
 	"intentledger/internal/tools/localcluster/clustertest"
 )
 
@@ -164,6 +165,9 @@ func TestDev(t *testing.T) {
 		if n.Name != fmt.Sprint("n", i) || n.Rack != fmt.Sprint("r", i) || n.Addr != local(port+2*i) || !alive(n.Pid) || !filepath.IsAbs(n.Data) {
 			t.Fatalf("node %d is %+v", i, n)
 		}
+	}
+	if share := fmt.Sprintf("--memory %dMiB", max(memory.Default()/3, memory.LeastLimit)>>20); !strings.Contains(strings.Join(nodes[0].Argv, " "), share) {
+		t.Errorf("%v lacks %s", nodes[0].Argv, share)
 	}
 	k := caller{t: t, addr: nodes[0].Addr}
 	answer{t: t, text: s.want(0, "", "status --json --addr %s", k.addr)}.has("serving", "true", "nodes.2.up", "true")

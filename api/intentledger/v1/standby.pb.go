@@ -149,6 +149,7 @@ type CopyCatalogRequest struct {
 	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Catalog       *Catalog               `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // An older one than the standby has changes nothing.
+	Part          *CatalogPart           `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`        // Absent if the catalog is whole. It needs level 8.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +205,66 @@ func (x *CopyCatalogRequest) GetVersion() uint64 {
 	return 0
 }
 
+func (x *CopyCatalogRequest) GetPart() *CatalogPart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+// A large catalog is copied in parts, which hold only what differs from the standby's.
+type CatalogPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AuditPlaces   []uint32               `protobuf:"varint,1,rep,packed,name=audit_places,json=auditPlaces,proto3" json:"audit_places,omitempty"` // Where in the audit log each of its records goes.
+	Last          bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`                                         // It has all feeds and retention periods, and gives the standby the version.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogPart) Reset() {
+	*x = CatalogPart{}
+	mi := &file_intentledger_v1_standby_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogPart) ProtoMessage() {}
+
+func (x *CatalogPart) ProtoReflect() protoreflect.Message {
+	mi := &file_intentledger_v1_standby_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogPart.ProtoReflect.Descriptor instead.
+func (*CatalogPart) Descriptor() ([]byte, []int) {
+	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CatalogPart) GetAuditPlaces() []uint32 {
+	if x != nil {
+		return x.AuditPlaces
+	}
+	return nil
+}
+
+func (x *CatalogPart) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 type CopyCatalogResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -212,7 +273,7 @@ type CopyCatalogResponse struct {
 
 func (x *CopyCatalogResponse) Reset() {
 	*x = CopyCatalogResponse{}
-	mi := &file_intentledger_v1_standby_proto_msgTypes[3]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +285,7 @@ func (x *CopyCatalogResponse) String() string {
 func (*CopyCatalogResponse) ProtoMessage() {}
 
 func (x *CopyCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_standby_proto_msgTypes[3]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +298,7 @@ func (x *CopyCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCatalogResponse.ProtoReflect.Descriptor instead.
 func (*CopyCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{3}
+	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{4}
 }
 
 // How much a partition of a standby has of one partition of the first cluster.
@@ -258,7 +319,7 @@ type SourceCopy struct {
 
 func (x *SourceCopy) Reset() {
 	*x = SourceCopy{}
-	mi := &file_intentledger_v1_standby_proto_msgTypes[4]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +331,7 @@ func (x *SourceCopy) String() string {
 func (*SourceCopy) ProtoMessage() {}
 
 func (x *SourceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_standby_proto_msgTypes[4]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +344,7 @@ func (x *SourceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceCopy.ProtoReflect.Descriptor instead.
 func (*SourceCopy) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{4}
+	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SourceCopy) GetFirstHash() uint64 {
@@ -358,7 +419,7 @@ type CopyTasksRequest struct {
 
 func (x *CopyTasksRequest) Reset() {
 	*x = CopyTasksRequest{}
-	mi := &file_intentledger_v1_standby_proto_msgTypes[5]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +431,7 @@ func (x *CopyTasksRequest) String() string {
 func (*CopyTasksRequest) ProtoMessage() {}
 
 func (x *CopyTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_standby_proto_msgTypes[5]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +444,7 @@ func (x *CopyTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyTasksRequest.ProtoReflect.Descriptor instead.
 func (*CopyTasksRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{5}
+	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopyTasksRequest) GetCluster() string {
@@ -440,7 +501,7 @@ type CopyTasksResponse struct {
 
 func (x *CopyTasksResponse) Reset() {
 	*x = CopyTasksResponse{}
-	mi := &file_intentledger_v1_standby_proto_msgTypes[6]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +513,7 @@ func (x *CopyTasksResponse) String() string {
 func (*CopyTasksResponse) ProtoMessage() {}
 
 func (x *CopyTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_standby_proto_msgTypes[6]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +526,7 @@ func (x *CopyTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyTasksResponse.ProtoReflect.Descriptor instead.
 func (*CopyTasksResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{6}
+	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CopyTasksResponse) GetServedBy() uint64 {
@@ -511,7 +572,7 @@ type DepartRequest struct {
 
 func (x *DepartRequest) Reset() {
 	*x = DepartRequest{}
-	mi := &file_intentledger_v1_standby_proto_msgTypes[7]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +584,7 @@ func (x *DepartRequest) String() string {
 func (*DepartRequest) ProtoMessage() {}
 
 func (x *DepartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_standby_proto_msgTypes[7]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +597,7 @@ func (x *DepartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepartRequest.ProtoReflect.Descriptor instead.
 func (*DepartRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{7}
+	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DepartRequest) GetCluster() string {
@@ -590,7 +651,7 @@ type DepartResponse struct {
 
 func (x *DepartResponse) Reset() {
 	*x = DepartResponse{}
-	mi := &file_intentledger_v1_standby_proto_msgTypes[8]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +663,7 @@ func (x *DepartResponse) String() string {
 func (*DepartResponse) ProtoMessage() {}
 
 func (x *DepartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_standby_proto_msgTypes[8]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +676,7 @@ func (x *DepartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepartResponse.ProtoReflect.Descriptor instead.
 func (*DepartResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{8}
+	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DepartResponse) GetDeparture() *Departure {
@@ -636,7 +697,7 @@ type TakeOverRequest struct {
 
 func (x *TakeOverRequest) Reset() {
 	*x = TakeOverRequest{}
-	mi := &file_intentledger_v1_standby_proto_msgTypes[9]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +709,7 @@ func (x *TakeOverRequest) String() string {
 func (*TakeOverRequest) ProtoMessage() {}
 
 func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_standby_proto_msgTypes[9]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +722,7 @@ func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverRequest) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{9}
+	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TakeOverRequest) GetCluster() string {
@@ -694,7 +755,7 @@ type TakeOverResponse struct {
 
 func (x *TakeOverResponse) Reset() {
 	*x = TakeOverResponse{}
-	mi := &file_intentledger_v1_standby_proto_msgTypes[10]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +767,7 @@ func (x *TakeOverResponse) String() string {
 func (*TakeOverResponse) ProtoMessage() {}
 
 func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_intentledger_v1_standby_proto_msgTypes[10]
+	mi := &file_intentledger_v1_standby_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +780,7 @@ func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverResponse) Descriptor() ([]byte, []int) {
-	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{10}
+	return file_intentledger_v1_standby_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TakeOverResponse) GetArrival() *Arrival {
@@ -742,11 +803,15 @@ const file_intentledger_v1_standby_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x01(\fR\x06events\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x12\x1d\n" +
 	"\n" +
-	"sealed_for\x18\x03 \x01(\x04R\tsealedFor\"|\n" +
+	"sealed_for\x18\x03 \x01(\x04R\tsealedFor\"\xae\x01\n" +
 	"\x12CopyCatalogRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x122\n" +
 	"\acatalog\x18\x02 \x01(\v2\x18.intentledger.v1.CatalogR\acatalog\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x15\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x120\n" +
+	"\x04part\x18\x04 \x01(\v2\x1c.intentledger.v1.CatalogPartR\x04part\"D\n" +
+	"\vCatalogPart\x12!\n" +
+	"\faudit_places\x18\x01 \x03(\rR\vauditPlaces\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\"\x15\n" +
 	"\x13CopyCatalogResponse\"\xac\x02\n" +
 	"\n" +
 	"SourceCopy\x12\x1d\n" +
@@ -809,52 +874,54 @@ func file_intentledger_v1_standby_proto_rawDescGZIP() []byte {
 	return file_intentledger_v1_standby_proto_rawDescData
 }
 
-var file_intentledger_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_intentledger_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_intentledger_v1_standby_proto_goTypes = []any{
 	(*ReadEventsRequest)(nil),   // 0: intentledger.v1.ReadEventsRequest
 	(*ReadEventsResponse)(nil),  // 1: intentledger.v1.ReadEventsResponse
 	(*CopyCatalogRequest)(nil),  // 2: intentledger.v1.CopyCatalogRequest
-	(*CopyCatalogResponse)(nil), // 3: intentledger.v1.CopyCatalogResponse
-	(*SourceCopy)(nil),          // 4: intentledger.v1.SourceCopy
-	(*CopyTasksRequest)(nil),    // 5: intentledger.v1.CopyTasksRequest
-	(*CopyTasksResponse)(nil),   // 6: intentledger.v1.CopyTasksResponse
-	(*DepartRequest)(nil),       // 7: intentledger.v1.DepartRequest
-	(*DepartResponse)(nil),      // 8: intentledger.v1.DepartResponse
-	(*TakeOverRequest)(nil),     // 9: intentledger.v1.TakeOverRequest
-	(*TakeOverResponse)(nil),    // 10: intentledger.v1.TakeOverResponse
-	(*Catalog)(nil),             // 11: intentledger.v1.Catalog
-	(*LogPosition)(nil),         // 12: intentledger.v1.LogPosition
-	(*RangeFloor)(nil),          // 13: intentledger.v1.RangeFloor
-	(DepartureState)(0),         // 14: intentledger.v1.DepartureState
-	(*Successor)(nil),           // 15: intentledger.v1.Successor
-	(*Departure)(nil),           // 16: intentledger.v1.Departure
-	(*Arrival)(nil),             // 17: intentledger.v1.Arrival
+	(*CatalogPart)(nil),         // 3: intentledger.v1.CatalogPart
+	(*CopyCatalogResponse)(nil), // 4: intentledger.v1.CopyCatalogResponse
+	(*SourceCopy)(nil),          // 5: intentledger.v1.SourceCopy
+	(*CopyTasksRequest)(nil),    // 6: intentledger.v1.CopyTasksRequest
+	(*CopyTasksResponse)(nil),   // 7: intentledger.v1.CopyTasksResponse
+	(*DepartRequest)(nil),       // 8: intentledger.v1.DepartRequest
+	(*DepartResponse)(nil),      // 9: intentledger.v1.DepartResponse
+	(*TakeOverRequest)(nil),     // 10: intentledger.v1.TakeOverRequest
+	(*TakeOverResponse)(nil),    // 11: intentledger.v1.TakeOverResponse
+	(*Catalog)(nil),             // 12: intentledger.v1.Catalog
+	(*LogPosition)(nil),         // 13: intentledger.v1.LogPosition
+	(*RangeFloor)(nil),          // 14: intentledger.v1.RangeFloor
+	(DepartureState)(0),         // 15: intentledger.v1.DepartureState
+	(*Successor)(nil),           // 16: intentledger.v1.Successor
+	(*Departure)(nil),           // 17: intentledger.v1.Departure
+	(*Arrival)(nil),             // 18: intentledger.v1.Arrival
 }
 var file_intentledger_v1_standby_proto_depIdxs = []int32{
-	11, // 0: intentledger.v1.CopyCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
-	12, // 1: intentledger.v1.SourceCopy.position:type_name -> intentledger.v1.LogPosition
-	13, // 2: intentledger.v1.SourceCopy.floors:type_name -> intentledger.v1.RangeFloor
-	4,  // 3: intentledger.v1.CopyTasksRequest.reached:type_name -> intentledger.v1.SourceCopy
-	4,  // 4: intentledger.v1.CopyTasksResponse.copies:type_name -> intentledger.v1.SourceCopy
-	14, // 5: intentledger.v1.DepartRequest.state:type_name -> intentledger.v1.DepartureState
-	15, // 6: intentledger.v1.DepartRequest.to:type_name -> intentledger.v1.Successor
-	16, // 7: intentledger.v1.DepartResponse.departure:type_name -> intentledger.v1.Departure
-	17, // 8: intentledger.v1.TakeOverResponse.arrival:type_name -> intentledger.v1.Arrival
-	0,  // 9: intentledger.v1.Standby.ReadEvents:input_type -> intentledger.v1.ReadEventsRequest
-	2,  // 10: intentledger.v1.Standby.CopyCatalog:input_type -> intentledger.v1.CopyCatalogRequest
-	5,  // 11: intentledger.v1.Standby.CopyTasks:input_type -> intentledger.v1.CopyTasksRequest
-	7,  // 12: intentledger.v1.Standby.Depart:input_type -> intentledger.v1.DepartRequest
-	9,  // 13: intentledger.v1.Standby.TakeOver:input_type -> intentledger.v1.TakeOverRequest
-	1,  // 14: intentledger.v1.Standby.ReadEvents:output_type -> intentledger.v1.ReadEventsResponse
-	3,  // 15: intentledger.v1.Standby.CopyCatalog:output_type -> intentledger.v1.CopyCatalogResponse
-	6,  // 16: intentledger.v1.Standby.CopyTasks:output_type -> intentledger.v1.CopyTasksResponse
-	8,  // 17: intentledger.v1.Standby.Depart:output_type -> intentledger.v1.DepartResponse
-	10, // 18: intentledger.v1.Standby.TakeOver:output_type -> intentledger.v1.TakeOverResponse
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 0: intentledger.v1.CopyCatalogRequest.catalog:type_name -> intentledger.v1.Catalog
+	3,  // 1: intentledger.v1.CopyCatalogRequest.part:type_name -> intentledger.v1.CatalogPart
+	13, // 2: intentledger.v1.SourceCopy.position:type_name -> intentledger.v1.LogPosition
+	14, // 3: intentledger.v1.SourceCopy.floors:type_name -> intentledger.v1.RangeFloor
+	5,  // 4: intentledger.v1.CopyTasksRequest.reached:type_name -> intentledger.v1.SourceCopy
+	5,  // 5: intentledger.v1.CopyTasksResponse.copies:type_name -> intentledger.v1.SourceCopy
+	15, // 6: intentledger.v1.DepartRequest.state:type_name -> intentledger.v1.DepartureState
+	16, // 7: intentledger.v1.DepartRequest.to:type_name -> intentledger.v1.Successor
+	17, // 8: intentledger.v1.DepartResponse.departure:type_name -> intentledger.v1.Departure
+	18, // 9: intentledger.v1.TakeOverResponse.arrival:type_name -> intentledger.v1.Arrival
+	0,  // 10: intentledger.v1.Standby.ReadEvents:input_type -> intentledger.v1.ReadEventsRequest
+	2,  // 11: intentledger.v1.Standby.CopyCatalog:input_type -> intentledger.v1.CopyCatalogRequest
+	6,  // 12: intentledger.v1.Standby.CopyTasks:input_type -> intentledger.v1.CopyTasksRequest
+	8,  // 13: intentledger.v1.Standby.Depart:input_type -> intentledger.v1.DepartRequest
+	10, // 14: intentledger.v1.Standby.TakeOver:input_type -> intentledger.v1.TakeOverRequest
+	1,  // 15: intentledger.v1.Standby.ReadEvents:output_type -> intentledger.v1.ReadEventsResponse
+	4,  // 16: intentledger.v1.Standby.CopyCatalog:output_type -> intentledger.v1.CopyCatalogResponse
+	7,  // 17: intentledger.v1.Standby.CopyTasks:output_type -> intentledger.v1.CopyTasksResponse
+	9,  // 18: intentledger.v1.Standby.Depart:output_type -> intentledger.v1.DepartResponse
+	11, // 19: intentledger.v1.Standby.TakeOver:output_type -> intentledger.v1.TakeOverResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_intentledger_v1_standby_proto_init() }
@@ -870,7 +937,7 @@ func file_intentledger_v1_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_intentledger_v1_standby_proto_rawDesc), len(file_intentledger_v1_standby_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Waiting     // An operation that may be parked.
 	Large       // An operation of many bytes.
 	Unread      // A result that its client has not taken.
+	Polling     // A poll for chores that may be parked.
 	uses
 )
 
@@ -83,6 +84,7 @@ func New(owner string, l Limits) *Budget {
 		Waiting: LimitError(owner, l[Waiting], "bytes of operations that may wait"),
 		Large:   LimitError(owner, l[Large], "bytes of outstanding large operations"),
 		Unread:  LimitError(owner, l[Unread], "bytes of unread results"),
+		Polling: LimitError(owner, l[Polling], "bytes of polls that wait for chores"),
 	}
 	full[Large].Refusal.RetryAfterMs = RetryLargeAfterMs
 	return &Budget{limits: l, full: full}

@@ -41,6 +41,14 @@ func (g *agenda[T]) first(now time.Duration) (value T, due bool) {
 	return g.heap[0].value, true
 }
 
+// next is when the earliest alarm is due, or never.
+func (g *agenda[T]) next() time.Duration {
+	if len(g.heap) == 0 {
+		return never
+	}
+	return g.heap[0].at
+}
+
 // ring clears up to limit alarms that are due and passes on their values, earliest first.
 func (g *agenda[T]) ring(now time.Duration, limit int, visit func(T)) {
 	for rung := 0; rung < limit && len(g.heap) > 0 && g.heap[0].at <= now; rung++ {

@@ -50,7 +50,8 @@ type calls struct {
 
 type callStart struct {
 	at    time.Duration
-	known bool // or else at is when the call was first seen
+	task  uint32 // A hash of its name.
+	known bool   // or else at is when the call was first seen
 }
 
 func (s callStart) period() time.Duration { return s.at.Truncate(startPeriod) }
@@ -61,18 +62,18 @@ func newCalls(now time.Duration) calls {
 	return c
 }
 
-func (c *calls) began(now time.Duration, text string, age time.Duration) {
-	token := xxhash.Sum64String(text)
+func (c *calls) began(now time.Duration, taskName, text string, age time.Duration) {
+	task, token := uint32(xxhash.Sum64String(taskName)), xxhash.Sum64String(text)
 	if _, known := c.startOf[token]; known {
 		return // A claim is heard of again if it loses a base during its call.
 	}
 	// An inherited call's age is the difference of two wall clocks. If they are far apart, its
 	// latency would outweigh thousands of true ones, so it counts only as load.
 	if age > max(c.horizon, defaultHorizon) {
-		c.add(token, callStart{at: now})
+		c.add(token, callStart{at: now, task: task})
 		return
 	}
-	c.add(token, callStart{at: now - age, known: true})
+	c.add(token, callStart{at: now - age, task: task, known: true})
 	if age < freshGrant {
 		c.grants++
 	}

@@ -29,6 +29,8 @@ const (
 	// average, however many providers there are.
 	reportGap = 100 * time.Millisecond
 	linkIdle  = time.Minute
+	// For chores that have no worker it sends one in this time, but often enough for their owners to keep them.
+	unservedGap = 2 * time.Millisecond
 )
 
 // A link is a Tracker's side of its talk with one provider's owner.
@@ -45,6 +47,11 @@ type link struct {
 
 	failed int     // How many more calls have lately failed than not.
 	outage *outage // Nil unless the provider has one.
+	piled  bool    // It is in its Tracker's list of that name.
+
+	among            *wakefulness
+	awake, forgotten bool
+	rest             alarm[*link]
 
 	hurried      bool // It is in its Tracker's list of that name.
 	mustAnnounce bool // Even with no offer, so that the owner drops those of an earlier leader.
@@ -70,8 +77,8 @@ type link struct {
 	reportAt time.Duration
 }
 
-func newLink(now time.Duration, p Provider) *link {
-	l := &link{provider: p, bound: never, calls: newCalls(now), onOffer: map[string]*duty{}, interval: calmInterval, reportAt: now + calmInterval}
+func newLink(now time.Duration, p Provider, among *wakefulness) *link {
+	l := &link{provider: p, among: among, bound: never, calls: newCalls(now), onOffer: map[string]*duty{}, interval: calmInterval, reportAt: now + calmInterval}
 	l.dormant.bundles = map[time.Duration]*bundle{}
 	l.startAfresh()
 	return l
@@ -96,6 +103,7 @@ func (l *link) take(d *duty) {
 }
 
 func (l *link) move(d *duty, s stage, to lane) {
+	l.stir()
 	if d.stage != asleep {
 		l.listOf(d).Remove(d.inLink)
 	}
@@ -121,6 +129,7 @@ func (l *link) listOf(d *duty) *list.List {
 }
 
 func (l *link) report(f *v1.Finding) {
+	l.stir()
 	if len(l.results) < maxResults {
 		l.results = append(l.results, &wire.ChoreResult{ChoreId: strings.Clone(f.ChoreId), Outcome: f.Outcome})
 	}
@@ -186,6 +195,7 @@ func (t *Tracker) announce(now time.Duration, l *link) *wire.Command {
 	if l.offered.Len()+l.amended.Len()+len(l.toTakeBack) > 0 {
 		a.AfterSeq, a.Withdrawn = l.seq, l.withdrawn
 	}
+	t.announcing++
 	l.takingBack, l.toTakeBack = l.toTakeBack, nil
 	l.seq, l.sending, l.results, l.withdrawn, l.mustAnnounce = a.Seq, true, nil, nil, false
 
@@ -242,6 +252,8 @@ func (t *Tracker) Answered(now time.Duration, sent *wire.Command, ack *wire.Anno
 		panic("chores: an answer to an announcement that is not out")
 	}
 	l.sending = false
+	t.announcing--
+	l.stir()
 	defer t.endTakingBack(now, l)
 	if ack == nil {
 		// The owner may have had it. Results are safe to repeat; offers are replaced.
@@ -272,8 +284,12 @@ func (t *Tracker) Answered(now time.Duration, sent *wire.Command, ack *wire.Anno
 		}
 	}
 	l.failures, l.calls.horizon, l.interval = 0, millis(ack.HorizonMs), millis(ack.IntervalMs)
-	if l.duties == 0 && l.interval >= calmInterval {
+	switch {
+	case l.interval < calmInterval:
+	case l.duties == 0:
 		l.interval = max(l.interval, time.Duration(len(t.links))*reportGap)
+	default:
+		l.interval = max(l.interval, min(time.Duration(len(t.links))*unservedGap, sessionGrace))
 	}
 	l.planReport(now)
 }

@@ -89,6 +89,9 @@ func (t *Tracker) callEnded(now time.Duration, l *link, c *ledger.ClaimView, too
 	}
 	switch {
 	case l.outage == nil:
+	case l.piled && took >= piledAfter:
+		l.outage.committedAt = now
+		l.outage.earn(1) // The provider keeps as many calls as it has, and gets no more.
 	case c.State == v1.ClaimState_CLAIM_STATE_COMMITTED:
 		l.outage.committed(now, took)
 	default:
@@ -104,7 +107,7 @@ func (t *Tracker) beginOutage(now time.Duration, l *link, usual time.Duration) *
 }
 
 func (t *Tracker) endOutageIfOver(now time.Duration, l *link) {
-	if l.outage != nil && l.outage.refused.EmptyFor(now) > outageQuiet {
+	if l.outage != nil && !l.piled && l.outage.refused.EmptyFor(now) > outageQuiet {
 		l.outage = nil
 		t.outages--
 	}

@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// maxPolls may be parked at once. One more sends the oldest home empty.
-	maxPolls = 1 << 14
-
 	// A poll shows only that its worker was running when it was sent. A frozen process keeps its
 	// polls open, and would sit on a chore until the timeout. So only a poll this young gets one.
 	freshFor = 100 * time.Millisecond
@@ -37,7 +34,7 @@ type recall struct {
 }
 
 // Poll calls deliver once, now or later, with one batch or none, unless abandon is called first.
-// The poll may wait for r.WaitMs more, and has waited for some time already at other owners.
+// The poll may wait for r.WaitMs more, and has waited for some time already at other owners. The node's budget bounds how many do.
 func (q *Queue) Poll(now, waited time.Duration, r *v1.PollChoresRequest, deliver func(*v1.PollChoresResponse)) (abandon func()) {
 	q.polledAt = now
 	if r.Worker == "" && !r.CannotCancel && len(r.Working) == 0 {
@@ -64,8 +61,6 @@ func (q *Queue) Poll(now, waited time.Duration, r *v1.PollChoresRequest, deliver
 	q.dispatch(now)
 	if r.WaitMs == 0 {
 		q.answer(p, nil)
-	} else if q.polls.Len() > maxPolls {
-		q.answer(q.polls.Front().Value.(*poll), nil)
 	}
 	return func() { q.unpark(p) }
 }

@@ -101,6 +101,9 @@ func (q *Queue) Tick(now time.Duration) {
 	q.dispatch(now)
 }
 
+// HasWorkers reports whether a poll is parked, or a batch is out. If not, a Tick in every second is enough.
+func (q *Queue) HasWorkers() bool { return q.polls.Len()+len(q.batches) > 0 }
+
 // Idle reports whether no partition and no worker has had to do with the Queue of late.
 func (q *Queue) Idle(now time.Duration) bool {
 	return len(q.sessions)+len(q.batches)+q.polls.Len() == 0 && now-q.polledAt > pollMemory
@@ -119,6 +122,9 @@ func (q *Queue) Status() (queued, batchesOut, limit int) {
 	}
 	return q.queued() + q.heldBack.Len(), len(q.batches), limit
 }
+
+// HasChores reports whether any wait here for a worker.
+func (q *Queue) HasChores() bool { return q.queued()+q.heldBack.Len() > 0 }
 
 func (q *Queue) queued() (n int) {
 	for i := range q.lanes {

@@ -248,14 +248,14 @@ func TestAPollIsAnsweredOnce(t *testing.T) {
 	}
 }
 
-func TestParkedPollsAreBounded(t *testing.T) {
+func TestNoPollSendsAnotherHome(t *testing.T) {
 	w := small(t, &v1.SetProviderRequest{})
 	parked := 0
 	for range 20_000 {
 		parked++
 		w.queue.Poll(w.now, 0, &v1.PollChoresRequest{WaitMs: 1000}, func(*v1.PollChoresResponse) { parked-- })
 	}
-	if parked != 16_384 {
+	if parked != 20_000 {
 		t.Errorf("%d polls are parked", parked)
 	}
 }

@@ -37,9 +37,13 @@ type Tracker struct {
 	notes, cancellations agenda[*duty]
 	notedAt              time.Duration
 
-	links     map[Provider]*link
-	linkOrder []*link
-	outages   int // of those links
+	links               map[Provider]*link
+	linkOrder           []*link
+	outages, announcing int // of those links
+	wakefulness
+	// piled holds the links that are paused for their piles.
+	piled        []*link
+	weighPilesAt time.Duration
 	// hurried holds the links whose news FlushCancels has yet to announce.
 	hurried []*link
 
@@ -71,7 +75,7 @@ func NewTracker(partition uint32, term uint64, src Source) *Tracker {
 func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledger.ClaimView) {
 	l := t.link(now, Provider{task.Namespace, c.Provider})
 	if c.State == v1.ClaimState_CLAIM_STATE_CLAIMED {
-		l.calls.began(now, c.Token, elapsed(c.ClaimedAtMs, unixMs))
+		l.calls.began(now, task.Name, c.Token, elapsed(c.ClaimedAtMs, unixMs))
 		return
 	}
 	if took, ok := l.calls.ended(now, c.Token, c.State); ok {
@@ -212,28 +216,39 @@ func (t *Tracker) Flush(now time.Duration) []*wire.Command {
 	if now-t.awaitedSince >= awaitedPeriod {
 		t.ageAwaited(now)
 	}
-	t.linkOrder = slices.DeleteFunc(t.linkOrder, func(l *link) bool {
+	t.resting.ring(now, maxPerStep, (*link).stir)
+	t.tendLinks(now)
+	t.alarms.ring(now, maxPerStep, func(d *duty) { t.wake(now, d) })
+	t.promote()
+
+	var out []*wire.Command
+	for _, l := range t.awake {
+		if l.due(now) {
+			out = append(out, t.announce(now, l))
+		}
+	}
+	t.awake = slices.DeleteFunc(t.awake, func(l *link) bool { return l.fallAsleep(now, len(t.links)) })
+	return out
+}
+
+// tendLinks does the awake links' work that goes by time, and forgets those that are idle.
+func (t *Tracker) tendLinks(now time.Duration) {
+	for _, l := range t.awake {
 		t.endOutageIfOver(now, l)
 		if l.idle(now) {
 			delete(t.links, l.provider)
-			return true
+			l.forgotten = true
+			continue
 		}
 		t.openBundles(now, l)
 		if l.duties > 0 {
 			t.followBound(now, l)
 		}
-		return false
-	})
-	t.alarms.ring(now, maxPerStep, func(d *duty) { t.wake(now, d) })
-	t.promote()
-
-	var out []*wire.Command
-	for _, l := range t.linkOrder {
-		if l.due(now) {
-			out = append(out, t.announce(now, l))
-		}
 	}
-	return out
+	if len(t.links) < len(t.linkOrder) {
+		forgotten := func(l *link) bool { return l.forgotten }
+		t.linkOrder, t.awake = slices.DeleteFunc(t.linkOrder, forgotten), slices.DeleteFunc(t.awake, forgotten)
+	}
 }
 
 // FlushCancels is Flush for only the providers with a new cancellation or an unwanted offer, and is cheap enough to follow each
@@ -339,11 +354,12 @@ func (t *Tracker) followBound(now time.Duration, l *link) {
 func (t *Tracker) link(now time.Duration, p Provider) *link {
 	l := t.links[p]
 	if l == nil {
-		l = newLink(now, Provider{strings.Clone(p.Namespace), strings.Clone(p.Name)})
+		l = newLink(now, Provider{strings.Clone(p.Namespace), strings.Clone(p.Name)}, &t.wakefulness)
 		t.links[l.provider] = l
 		t.linkOrder = append(t.linkOrder, l)
 	}
 	l.usedAt = now
+	l.stir()
 	return l
 }
 
@@ -364,6 +380,4 @@ func elapsed(fromMs, toMs int64) time.Duration {
 }
 
 // Announcing reports whether an announcement is out.
-func (t *Tracker) Announcing() bool {
-	return slices.ContainsFunc(t.linkOrder, func(l *link) bool { return l.sending })
-}
+func (t *Tracker) Announcing() bool { return t.announcing > 0 }

@@ -40,17 +40,18 @@ func isWider(key, was *v1.Key) bool {
 	return !rights.Intersect(was.GetScope(), key.GetScope()).EqualVT(key.GetScope()) || EarlierExpiry(key.GetExpiresAtMs(), was.GetExpiresAtMs()) != key.GetExpiresAtMs()
 }
 
+func nameInCatalog(p *v1.CatalogProvider) chores.Provider {
+	return chores.Provider{Namespace: p.Namespace, Name: p.Settings.GetName()}
+}
+
 // checkProvidersKept rests on this: a provider is never removed, and each change raises its version.
 func checkProvidersKept(before, now *v1.Catalog) error {
-	nameOf := func(p *v1.CatalogProvider) chores.Provider {
-		return chores.Provider{Namespace: p.Namespace, Name: p.Settings.GetName()}
-	}
 	providers := map[chores.Provider]*v1.SetProviderRequest{}
 	for _, p := range now.GetProviders() {
-		providers[nameOf(p)] = Heeded(p.Settings)
+		providers[nameInCatalog(p)] = Heeded(p.Settings)
 	}
 	for _, old := range before.GetProviders() {
-		if settings := providers[nameOf(old)]; settings.GetVersion() <= old.Settings.GetVersion() && !settings.EqualVT(Heeded(old.Settings)) {
+		if settings := providers[nameInCatalog(old)]; settings.GetVersion() <= old.Settings.GetVersion() && !settings.EqualVT(Heeded(old.Settings)) {
 			return fmt.Errorf("the directory lacks version %d of provider %q in namespace %q",
 				old.Settings.GetVersion(), old.Settings.GetName(), old.Namespace)
 		}

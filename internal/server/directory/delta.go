@@ -50,7 +50,7 @@ func diff[T interface{ EqualVT(T) bool }](old, list []T) (changed []T, places []
 func patch[T any](old, changed []T, places []uint32) []T {
 	list := slices.Clone(old)
 	for i, place := range places {
-		if int(place) < len(old) {
+		if int(place) < len(list) {
 			list[place] = changed[i]
 		} else {
 			list = append(list, changed[i])

@@ -30,10 +30,12 @@ func (d draft) copyCatalog(r *v1.CopyCatalogRequest) *v1.Result {
 	if r.Version <= d.Origin.CatalogVersion {
 		return nil
 	}
-	if err := CheckContinues(catalogOf(d.Directory), r.Catalog); err != nil {
+	if err := checkCopy(catalogOf(d.Directory), r); err != nil {
 		return wire.Errorf(connect.CodeDataLoss, "%v", err)
 	}
-	d.Origin.CatalogVersion, d.Retentions = r.Version, r.Catalog.GetRetentions()
+	if r.Part == nil || r.Part.Last {
+		d.Origin.CatalogVersion, d.Retentions = r.Version, r.Catalog.GetRetentions()
+	}
 	for _, p := range r.Catalog.GetProviders() {
 		provider := StoredProvider(p)
 		d.Providers = put(d.Providers, d.ofProvider, nameOf(provider), provider)
@@ -43,12 +45,22 @@ func (d draft) copyCatalog(r *v1.CopyCatalogRequest) *v1.Result {
 		d.Keys = put(d.Keys, d.ofKey, k.Key.Name, &wire.StoredKey{Key: k.Key, Hash: k.Hash, Doubted: k.Doubted})
 		d.extend(d.Directory)
 	}
-	audit := r.Catalog.GetAudit()
-	d.Audit = append(d.Audit, audit[copy(d.Audit, audit):]...)
+	if audit := r.Catalog.GetAudit(); r.Part == nil {
+		d.Audit = append(d.Audit, audit[copy(d.Audit, audit):]...)
+	} else {
+		d.Audit = patch(d.Audit, audit, r.Part.AuditPlaces)
+	}
 	for _, setting := range r.Catalog.GetFeeds() {
 		d.setFeed(setting) // The first cluster has kept to the same limit.
 	}
 	return nil
+}
+
+func checkCopy(own *v1.Catalog, r *v1.CopyCatalogRequest) error {
+	if r.Part != nil {
+		return checkPart(own, r)
+	}
+	return CheckContinues(own, r.Catalog)
 }
 
 // StoredProvider is the directory's form of a catalog's provider.

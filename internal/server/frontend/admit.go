@@ -42,6 +42,7 @@ func (s *Server) admitForward(cmd *wire.Command) (release func(), refused *v1.Er
 	if full != nil {
 		return nil, full
 	}
+	markUnparked(cmd, c)
 	return func() { room.ReturnAll(c) }, nil
 }
 

@@ -175,6 +175,9 @@ func (in *intake) open(id uint64, op *v1.Op, traced *tracing.Operation) *v1.Erro
 	default:
 		p.call.Command = in.who.command(op)
 	}
+	if !encodes {
+		markUnparked(p.call.Command, c)
+	}
 	if traced != nil { // It is about one task, so its pending is not reused.
 		p.traced, p.call.Command.Traced = traced, true
 	}

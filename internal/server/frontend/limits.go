@@ -114,8 +114,8 @@ func limitsFor(memory, files int64) limits {
 		requests:      requests,
 		streams:       requests * 5 / 8, // Less than the share of new work, so that unary calls find room.
 		arrivingBytes: min(memory/32, 128*mib),
-		node:          budget.Limits{budget.Plain: room, budget.Waiting: room / 2, budget.Large: room / 2, budget.Unread: room / 2},
-		stream:        budget.Limits{budget.Plain: streamRoom, budget.Waiting: streamRoom / 2, budget.Large: room / 8, budget.Unread: room / 8},
+		node:          budget.Limits{budget.Plain: room, budget.Waiting: room / 2, budget.Large: room / 2, budget.Unread: room / 2, budget.Polling: room / 2},
+		stream:        budget.Limits{budget.Plain: streamRoom, budget.Waiting: streamRoom / 2, budget.Large: room / 8, budget.Unread: room / 8, budget.Polling: streamRoom / 2},
 		transfer:      10 * time.Second,
 	}
 }

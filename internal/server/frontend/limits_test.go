@@ -67,6 +67,31 @@ func TestWaitersAreBoundedButPollsGetThrough(t *testing.T) {
 	f.awaitHeld(9)
 }
 
+func TestPollsPastTheirRoomAreNotParkedAndLeaveRoomForNewWork(t *testing.T) {
+	f := start(t, setup{
+		limits: func(l *limits) { l.node[budget.Plain], l.node[budget.Polling] = roomFor(160), roomFor(80) },
+		answer: func(c *wire.Command) *wire.Reply {
+			if c.GetOp().GetPollChores() != nil && !c.Unparked {
+				return nil
+			}
+			return emptyTask()
+		},
+	})
+	s := f.open("")
+	for id := range uint64(200) {
+		s.send(&v1.Op{Id: 1 + id, Request: &v1.Op_PollChores{PollChores: &v1.PollChoresRequest{Provider: "p", WaitMs: 1000, HeedsSearchOnly: true}}})
+		if id < 80 {
+			f.awaitHeld(1 + int(id))
+		} else if refused := s.results(1)[1+id].GetError(); refused != nil {
+			t.Fatalf("poll %d got %v", id, refused)
+		}
+	}
+	s.send(read(300))
+	if refused := s.results(1)[300].GetError(); refused != nil {
+		t.Errorf("a read got %v", refused)
+	}
+}
+
 func TestOutstandingBytesAreBounded(t *testing.T) {
 	f := start(t, setup{answer: holdAll, limits: func(l *limits) { l.node[budget.Large] = 3 * mib }})
 	wantOneRefused(t, f, f.open(""), "bytes of outstanding", series(1, 4, func(id uint64) *v1.Op { return commit(id, mib) }))

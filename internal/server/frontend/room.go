@@ -5,20 +5,32 @@ import (
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/budget"
+	"intentledger/internal/server/wire"
 )
 
 // This file says what operations and results cost of the node's budget.
 
 // takeRoom finds room for an operation of size bytes, until its result is on its way.
 func (s *Server) takeRoom(room *budget.Budget, op *v1.Op, size int) (budget.Cost, *v1.Error) {
-	use, p := budget.Plain, priorityOf(op)
+	use, p, bytes := budget.Plain, priorityOf(op), callBytes+max(size-coveredBytes, 0)+s.splitBytes(op)
 	switch {
 	case size > smallMessageBytes:
 		use = budget.Large
-	case op.WaitMs() > 0 && p != budget.Urgent: // PollChores is exempt: it ends waits.
+	case op.GetPollChores().GetWaitMs() > 0: // Polls end waits, so one that finds no room to wait may still take a chore.
+		if c, full := take(room, budget.Polling, bytes, p); full == nil {
+			return c, nil
+		}
+	case op.WaitMs() > 0 && p != budget.Urgent:
 		use = budget.Waiting
 	}
-	return take(room, use, callBytes+max(size-coveredBytes, 0)+s.splitBytes(op), p)
+	return take(room, use, bytes, p)
+}
+
+// markUnparked tells a provider's queue of a poll that has been given no room to wait.
+func markUnparked(cmd *wire.Command, c budget.Cost) {
+	if cmd.GetOp().GetPollChores().GetWaitMs() > 0 && c[budget.Polling] == 0 {
+		cmd.Unparked = true
+	}
 }
 
 // splitBytes is what an operation takes once it has been split into calls to several partitions.

@@ -80,6 +80,7 @@ func operate[Response any](ctx context.Context, s *Server, op *v1.Op, pick func(
 	}
 	cmd := req.who.command(op)
 	cmd.Traced = traced != nil
+	markUnparked(cmd, c)
 	reply, err := s.call(ctx, cmd, func() { req.share.room.ReturnAll(c) })
 	if err != nil {
 		traced.Refuse(&v1.Error{Code: uint32(connect.CodeOf(err))})

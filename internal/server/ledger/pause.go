@@ -23,7 +23,7 @@ func (t rulebook) unlessPaused(r *v1.ClaimRequest, v *claimVerdict, ruling claim
 
 func (x *call) refusePaused(r *v1.ClaimRequest, p Pause) *v1.Result {
 	result := x.refuse(v1.Reason_REASON_PROVIDER_DOWN, nil,
-		"calls to %s have been failing, so its new claims wait; nothing was sent, and you may ask again in %d ms", r.Provider, p.Ms)
+		"calls to %s have been failing or piling up, so its new claims wait; nothing was sent, and you may ask again in %d ms", r.Provider, p.Ms)
 	if result != nil {
 		result.GetError().Refusal.RetryAfterMs = p.Ms
 	}

@@ -76,6 +76,9 @@ func Available() int64 { return leastOf(memlimit.FromSystem, memlimit.FromCgroup
 // Default is the limit of a node that was given none.
 func Default() int64 { return defaultWithin(Available(), leastOf(memlimit.FromCgroup)) }
 
+// Share is the limit of each of so many nodes that run side by side.
+func Share(nodes int) int64 { return max(Default()/int64(nodes), LeastLimit) }
+
 // defaultWithin leaves a fifth of a container free. Go's limit is soft, and a
 // container that passes its own is killed.
 func defaultWithin(available, container int64) int64 {

@@ -20,6 +20,8 @@ const (
 	// Memory is short once this much of the heap's budget is live, in percent. The rest is for the
 	// work that has begun, and for garbage: with none, the node would collect without pause.
 	shortAbove = 65
+	// It is tight from this many percent of that on. The rest is for what a pause of a provider takes to work.
+	tightAbove = 75
 	// A small node is short sooner, so as to leave this much. With less, the calls that wait would use up the
 	// room that they wait for.
 	leastRoom = 88 * mib
@@ -45,6 +47,7 @@ type Governor struct {
 	log    *slog.Logger
 	pacer  pacer
 	trend  trend
+	tight  atomic.Bool
 	short  atomic.Bool
 	growth atomic.Int64
 	cached atomic.Int64
@@ -68,6 +71,9 @@ func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
 
 // Short reports whether the node should take no new work. Any goroutine may call it.
 func (g *Governor) Short() bool { return g.short.Load() }
+
+// Tight reports whether whoever holds much of the memory should get no more. Any goroutine may call it.
+func (g *Governor) Tight() bool { return g.tight.Load() }
 
 // GrowthPerS is how many bytes live tasks may gain in a second. It is 0, for any number, unless memory is
 // short. Any goroutine may call it.
@@ -108,18 +114,25 @@ func (g *Governor) follow(ctx context.Context) {
 	}
 }
 
-// mayHaveFilled reports whether the node is short by now, if its heap has gone on growing as it did. Only a
+// mayHaveFilled reports whether memory is tight or short by now, if its heap has gone on growing as it did. Only a
 // collection can tell, and by the runtime's next one the node might have let in twice as much work.
 func (g *Governor) mayHaveFilled(collected, now heap) bool {
 	grown := g.trend.grown(collected, now)
-	return grown >= g.budget.Heap*leastLookedFor/100 && int64(collected.live+collected.stacks)+grown >= g.shortAt()
+	next := g.shortAt()
+	if !g.Tight() {
+		next = g.tightAt()
+	}
+	return grown >= g.budget.Heap*leastLookedFor/100 && int64(collected.live+collected.stacks)+grown >= next
 }
 
 func (g *Governor) shortAt() int64 {
 	return min(g.budget.Heap*shortAbove/100, g.budget.Heap-leastRoom) - g.owedToCache() - g.trend.stillToCome()
 }
 
+func (g *Governor) tightAt() int64 { return g.shortAt() * tightAbove / 100 }
+
 func (g *Governor) judge(inUse uint64) {
+	g.tight.Store(int64(inUse) >= g.tightAt())
 	shortAt := g.shortAt()
 	room := g.budget.Heap*fullAt/100 - int64(inUse)
 	g.growth.Store(max(room/int64(fillWithin/time.Second), leastGrowthPerS))

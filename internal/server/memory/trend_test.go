@@ -6,9 +6,16 @@ import (
 	"time"
 )
 
-func TestOnlyAGrowingHeapIsCollectedWhereItWouldBeShort(t *testing.T) {
+func TestOnlyAGrowingHeapIsCollectedWhereItWouldBeTightOrShort(t *testing.T) {
 	g := &Governor{budget: Divide(1<<30, 2)}
-	live := uint64(g.shortAt() - 100*mib)
+	wantCollectionAt(t, g, g.tightAt())
+	g.trend = trend{}
+	g.tight.Store(true)
+	wantCollectionAt(t, g, g.shortAt())
+}
+
+func wantCollectionAt(t *testing.T, g *Governor, limit int64) {
+	live := uint64(limit - 100*mib)
 	last := heap{at: time.Unix(10, 0), live: live, allocated: 200 * mib}
 	for _, c := range []struct {
 		grewBy, allocated uint64

@@ -25,6 +25,7 @@ func (n *control) health() peers.Health {
 	health := peers.Health{
 		Load: n.load, WriteTime: n.writeTime, Stalled: n.delays.Stalled(n.Clock().Uptime), HeldUp: n.judge.HeldUp(),
 		MemoryShort: n.config.MemoryShort != nil && n.config.MemoryShort(),
+		MemoryTight: n.config.MemoryTight != nil && n.config.MemoryTight(),
 		Room:        n.room,
 		DiskStalled: n.diskWatch.Stalled(n.Disk().Disk, n.now),
 		Strained:    n.anyReport(func(r shard.Report) bool { return r.Strained }),

@@ -96,6 +96,8 @@ type Config struct {
 	// live tasks may then gain in a second, or 0 for any number. Nil means that memory is plentiful.
 	MemoryShort func() bool
 	GrowthPerS  func() int
+	// MemoryTight reports whether memory is on its way to being short. It may be nil too.
+	MemoryTight func() bool
 	// Space is what the disk has left. Nil means that it is ample.
 	Space func() room.Space
 	// HandshakeWait is how long the first client in line has waited for its TLS handshake. It may be nil.

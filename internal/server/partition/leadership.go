@@ -1,8 +1,6 @@
 package partition
 
 import (
-	"slices"
-	"strings"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -29,15 +27,13 @@ type leadership struct {
 
 	timeouts timers[*waiter]
 
-	tracker   *chores.Tracker
-	queues    map[chores.Provider]*chores.Queue
-	workers   map[chores.Provider]*workersSeen // has the queues' keys
-	providers []chores.Provider                // the queues' keys, in a fixed order
+	tracker *chores.Tracker
+	owning
 	// yieldsUntil is when a hand-over that has not ended this leadership has failed.
 	yieldsUntil time.Duration
 	beganAt     time.Duration
 	// toldOfChores says that the last leader named all the chores that were with workers.
-	toldOfChores bool
+	toldOfChores   bool
 	readBackAtTick uint64
 
 	stuck     stuck
@@ -57,9 +53,8 @@ func newLeadership(p *Partition, term uint64) *leadership {
 		term:      term,
 		beganAt:   p.host.Now(),
 		id:        p.replica.Applied().Index,
-		queues:    map[chores.Provider]*chores.Queue{},
 		stuck:     newStuck(p.host),
-		workers:   map[chores.Provider]*workersSeen{},
+		owning:    owning{queues: map[chores.Provider]*ownedQueue{}, workers: map[chores.Provider]*workersSeen{}},
 	}
 	p.tasks.Env.Level = p.level() // A hold fences tasks before any request has set it.
 	l.leases = leases.New(p.host, l)
@@ -104,24 +99,6 @@ func (l *leadership) Moving(task ledger.Key, token string) bool {
 	return e.Uncommitted > 0 && e.Task.ClaimMovedFrom(token, e.CommittedEnd)
 }
 
-// queue returns the chores of a provider that exists, though this node may not have heard of it yet.
-func (l *leadership) queue(namespace, name string) *chores.Queue {
-	queue := l.queues[chores.Provider{Namespace: namespace, Name: name}]
-	if queue == nil {
-		p := chores.Provider{Namespace: strings.Clone(namespace), Name: strings.Clone(name)}
-		queue = chores.NewQueue(l.id, l.host.Now(), func() *v1.SetProviderRequest { return l.Settings(p) }, l.host.UnixMs)
-		queue.Yield(l.yieldsUntil)
-		if l.standsInFor(p) {
-			queue.AwaitWorkers(l.host.Now())
-		} else if l.awaitsWorkers() {
-			queue.AwaitWorkers(l.beganAt)
-		}
-		l.queues[p], l.workers[p] = queue, &workersSeen{cancellerAt: l.host.Now()}
-		l.providers = append(l.providers, p)
-	}
-	return queue
-}
-
 // standsInFor reports whether a provider's queue is here only while another partition does not serve.
 func (l *leadership) standsInFor(p chores.Provider) bool {
 	return !l.host.Holds(l.replica.Group(), p.Name)
@@ -161,9 +138,16 @@ func (l *leadership) poll(q *call.Request, asked *v1.PollChoresRequest) {
 	request.WaitMs = uint32(max(q.WaitUntil-now, 0).Milliseconds())
 	waited := time.Duration(asked.WaitMs-min(request.WaitMs, asked.WaitMs)) * time.Millisecond
 	w := &waiter{request: q}
+	if q.Command.Unparked && len(asked.Working) == 0 {
+		w.comeBackMs, request.WaitMs = min(asked.WaitMs, longestAbsenceMs), 0
+	}
 	l.hold(w, never) // the queue keeps the time
-	abandon := l.queue(q.Command.Namespace, asked.Provider).Poll(now, waited, request, func(batch *v1.PollChoresResponse) {
+	queue := l.queue(q.Command.Namespace, asked.Provider)
+	abandon := queue.Poll(now, waited, request, func(batch *v1.PollChoresResponse) {
 		l.stuck.pollEnded(l.host.Now(), q.Command.Namespace, asked.Provider)
+		if queue.HasChores() {
+			w.comeBackMs = min(w.comeBackMs, absenceBesideChoresMs)
+		}
 		l.answerPoll(w, batch)
 	})
 	w.abandon = abandon
@@ -175,26 +159,13 @@ func (l *leadership) poll(q *call.Request, asked *v1.PollChoresRequest) {
 func (l *leadership) tickChores(now time.Duration) {
 	l.readBackAtTick = l.tasks.ReadBack()
 	if l.replay == nil { // The tracker takes all claims until its first Flush for those of an earlier leader.
+		l.tracker.WeighPiles(now, l.replica.Writes().MemoryTight, l.leases.Live())
 		for _, note := range l.tracker.Notes(now) {
 			l.propose(call.For(note))
 		}
 		l.announce(l.tracker.Flush(now))
 	}
-	// Findings go to all partitions, so this one's writes are a sample of theirs.
-	hasRoom := l.replica.CommitsPromptly()
-	for _, p := range l.providers {
-		queue := l.queues[p]
-		queue.SetLedgerHasRoom(hasRoom)
-		queue.Tick(now)
-	}
-	l.providers = slices.DeleteFunc(l.providers, func(p chores.Provider) bool {
-		over := l.queues[p].Idle(now) && l.standsInFor(p) // The next outage needs a new queue, which awaits its workers.
-		if over {
-			delete(l.queues, p)
-			delete(l.workers, p)
-		}
-		return over
-	})
+	l.tickQueues(now)
 }
 
 func (l *leadership) announce(announcements []*wire.Command) {

@@ -3,6 +3,8 @@ package partition
 import (
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/call"
 	"intentledger/internal/server/chores"
@@ -15,7 +17,13 @@ type waiter struct {
 	request  *call.Request
 	abandon  func() // takes it out of that queue
 	released bool
+	// comeBackMs is 0, unless the poll may not wait. An empty answer would bring the next one at once, so it gets this time to retry.
+	comeBackMs uint32
 }
+
+// A worker whose poll may not wait stays away for as long as it would have waited, up to the first of these.
+// It is the second if there are chores, which the provider's limit holds back for now.
+const longestAbsenceMs, absenceBesideChoresMs = 20_000, 1000
 
 func (l *leadership) hold(w *waiter, until time.Duration) {
 	l.timeouts.add(w, until)
@@ -44,6 +52,15 @@ func (l *leadership) answerPoll(w *waiter, batch *v1.PollChoresResponse) {
 	answer := func() {
 		l.release(w)
 		w.request.Answer(&wire.Reply{Result: &v1.Result{Response: &v1.Result_PollChores{PollChores: batch}}})
+	}
+	if len(batch.Chores) == 0 && w.comeBackMs > 0 {
+		l.release(w)
+		w.request.Answer(&wire.Reply{Result: wire.Failed(&v1.Error{
+			Code:    uint32(connect.CodeResourceExhausted),
+			Message: "there is no chore to hand out, and a node has no room for more polls that wait",
+			Refusal: &v1.Refusal{RetryAfterMs: w.comeBackMs},
+		})})
+		return
 	}
 	if len(batch.Chores) == 0 || batch.Chores[0].Kind != v1.ChoreKind_CHORE_KIND_CANCEL {
 		answer()

@@ -43,6 +43,7 @@ type Health struct {
 	Leaving     bool // It is stopping, and will lead nothing.
 	Strained    bool // It has been overloaded of late.
 	Stalled     bool // Its control loop has just stood still.
+	MemoryTight bool // Its memory will be short if it grows by a third.
 	MemoryShort bool
 	DiskStalled bool          // A write has hung, or has waited for room, for a second or more.
 	Room        room.Level    // On its disk.

@@ -27,6 +27,7 @@ func (s *Shard) limitGrowth() {
 		short, groupsGrowth := s.memoryFor(members)
 		r.Writes().MemoryShort, r.Writes().GrowsFreely = short && r.Serving(), groupsGrowth == 0
 		r.Writes().Room, r.Writes().FullNode = s.roomFor(r, members)
+		r.Writes().MemoryTight = short || slices.ContainsFunc(members, func(id uint64) bool { return s.healthOf(id).MemoryTight })
 		r.Writes().AwaitsRebuild = r.OutpacesRebuild()
 		growthPerS = slower(growthPerS, groupsGrowth)
 		if short {

@@ -112,7 +112,7 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 	e.LineMs, e.ToldLineMs = uint32(own.Line.Own.Milliseconds()), uint32(own.Line.Told.Milliseconds())
 	e.HeldUpByCpu, e.HeldUpByLoss = uint32(own.HeldUp[peers.Processor]), uint32(own.HeldUp[peers.Loss])
 	e.HeldUpByRoundTrip, e.HeldUpByDisk = uint32(own.HeldUp[peers.RoundTrip]), uint32(own.HeldUp[peers.Disk])
-	e.Room, e.DiskStalled = uint32(own.Room), own.DiskStalled
+	e.Room, e.DiskStalled, e.MemoryTight = uint32(own.Room), own.DiskStalled, own.MemoryTight
 	if own.Resting {
 		e.Load = peers.RestingLoad // So nobody offers it a leadership.
 	}
@@ -126,7 +126,8 @@ func (s *Shard) SendTo(addr string, e *wire.Envelope) {
 // HealthOf reads what SendTo has added.
 func HealthOf(e *wire.Envelope) peers.Health {
 	return peers.Health{
-		Leaving: e.Leaving, Strained: e.Strained, Stalled: e.Stalled, MemoryShort: e.MemoryShort, GrowthPerS: int(e.GrowthPerS), DiskStalled: e.DiskStalled,
+		Leaving: e.Leaving, Strained: e.Strained, Stalled: e.Stalled, MemoryShort: e.MemoryShort, GrowthPerS: int(e.GrowthPerS),
+		DiskStalled: e.DiskStalled, MemoryTight: e.MemoryTight,
 		Load: int(e.Load), WriteTime: time.Duration(e.WriteUs) * time.Microsecond, Room: room.Level(min(e.Room, uint32(room.Scarce))),
 		HeldUp: [...]peers.Share{
 			peers.Processor: peers.Share(e.HeldUpByCpu), peers.Loss: peers.Share(e.HeldUpByLoss),

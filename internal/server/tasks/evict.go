@@ -13,7 +13,7 @@ type idling struct {
 	ordinary, huge idleList
 	waiting        idleList // Live tasks that may be shelved.
 	shelvedFence   uint64
-	readBack uint64
+	readBack       uint64
 
 	mostBusy int // tasks at once, fading
 	fadesAt  time.Duration

@@ -58,7 +58,7 @@ func headerOf(e *wire.Envelope) *wire.Envelope {
 	*header = wire.Envelope{
 		Cluster: e.Cluster, From: e.From, To: e.To, ToRemoved: e.ToRemoved, Run: e.Run, DirectoryVersion: e.DirectoryVersion, WallMs: e.WallMs,
 		Load: e.Load, Leaving: e.Leaving, WriteUs: e.WriteUs, Strained: e.Strained, MemoryShort: e.MemoryShort, GrowthPerS: e.GrowthPerS,
-		LineMs: e.LineMs, ToldLineMs: e.ToldLineMs, Stalled: e.Stalled, Room: e.Room, DiskStalled: e.DiskStalled,
+		LineMs: e.LineMs, ToldLineMs: e.ToldLineMs, Stalled: e.Stalled, Room: e.Room, DiskStalled: e.DiskStalled, MemoryTight: e.MemoryTight,
 		HeldUpByCpu: e.HeldUpByCpu, HeldUpByLoss: e.HeldUpByLoss, HeldUpByRoundTrip: e.HeldUpByRoundTrip, HeldUpByDisk: e.HeldUpByDisk,
 		Messages: header.Messages, Forwards: header.Forwards, Answers: header.Answers,
 	}

@@ -78,6 +78,7 @@ type Command struct {
 	Scope               *v1.Scope      `protobuf:"bytes,126,opt,name=scope,proto3" json:"scope,omitempty"`
 	SuspendsDescendants bool           `protobuf:"varint,81,opt,name=suspends_descendants,json=suspendsDescendants,proto3" json:"suspends_descendants,omitempty"` // With revoke_key. The actor's own key is spared.
 	Traced              bool           `protobuf:"varint,200,opt,name=traced,proto3" json:"traced,omitempty"`                                                     // The reply is to have phases. A node of 0.8.0 ignores this.
+	Unparked            bool           `protobuf:"varint,210,opt,name=unparked,proto3" json:"unparked,omitempty"`                                                 // With a poll for chores: a node has no room for it to wait. A node of 0.9.0 ignores this.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -535,6 +536,13 @@ func (x *Command) GetSuspendsDescendants() bool {
 func (x *Command) GetTraced() bool {
 	if x != nil {
 		return x.Traced
+	}
+	return false
+}
+
+func (x *Command) GetUnparked() bool {
+	if x != nil {
+		return x.Unparked
 	}
 	return false
 }
@@ -1757,7 +1765,7 @@ var File_wire_command_proto protoreflect.FileDescriptor
 
 const file_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1dintentledger/v1/standby.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x1cintentledger/v1/switch.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/feed.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\x1a\x10wire/trace.proto\"\x9f\x15\n" +
+	"\x12wire/command.proto\x12\x11intentledger.wire\x1a\x1bintentledger/v1/admin.proto\x1a\x1aintentledger/v1/feed.proto\x1a\x1cintentledger/v1/ledger.proto\x1a\x1fintentledger/v1/retention.proto\x1a\x1cintentledger/v1/rights.proto\x1a\x1bintentledger/v1/sites.proto\x1a\x1dintentledger/v1/standby.proto\x1a\x1cintentledger/v1/stream.proto\x1a\x1cintentledger/v1/switch.proto\x1a\x13wire/accounts.proto\x1a\x11wire/backup.proto\x1a\x11wire/chores.proto\x1a\x14wire/directory.proto\x1a\x0fwire/feed.proto\x1a\x0fwire/hold.proto\x1a\x11wire/review.proto\x1a\x10wire/trace.proto\"\xbc\x15\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x02op\x18\x02 \x01(\v2\x13.intentledger.v1.OpH\x00R\x02op\x123\n" +
@@ -1814,7 +1822,8 @@ const file_wire_command_proto_rawDesc = "" +
 	"\x06key_id\x18} \x01(\aR\x05keyId\x12,\n" +
 	"\x05scope\x18~ \x01(\v2\x16.intentledger.v1.ScopeR\x05scope\x121\n" +
 	"\x14suspends_descendants\x18Q \x01(\bR\x13suspendsDescendants\x12\x17\n" +
-	"\x06traced\x18\xc8\x01 \x01(\bR\x06tracedB\x06\n" +
+	"\x06traced\x18\xc8\x01 \x01(\bR\x06traced\x12\x1b\n" +
+	"\bunparked\x18\xd2\x01 \x01(\bR\bunparkedB\x06\n" +
 	"\x04kind\"\x91\t\n" +
 	"\x05Reply\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.intentledger.v1.ResultR\x06result\x124\n" +

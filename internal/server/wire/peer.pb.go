@@ -120,6 +120,7 @@ type Envelope struct {
 	HeldUpByDisk      uint32 `protobuf:"varint,202,opt,name=held_up_by_disk,json=heldUpByDisk,proto3" json:"held_up_by_disk,omitempty"`
 	Room              uint32 `protobuf:"varint,210,opt,name=room,proto3" json:"room,omitempty"`                                  // The room.Level of the sender's disk. Release 0.8.0 says 0, which is ample.
 	DiskStalled       bool   `protobuf:"varint,211,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"` // The sender can store nothing. Release 0.9.0 never says so.
+	MemoryTight       bool   `protobuf:"varint,212,opt,name=memory_tight,json=memoryTight,proto3" json:"memory_tight,omitempty"` // The sender is on its way to memory_short. Nor does it say this.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -402,6 +403,13 @@ func (x *Envelope) GetRoom() uint32 {
 func (x *Envelope) GetDiskStalled() bool {
 	if x != nil {
 		return x.DiskStalled
+	}
+	return false
+}
+
+func (x *Envelope) GetMemoryTight() bool {
+	if x != nil {
+		return x.MemoryTight
 	}
 	return false
 }
@@ -2146,7 +2154,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xa4\n" +
+	"\x0fwire/peer.proto\x12\x11intentledger.wire\x1a\x1cintentledger/v1/stream.proto\x1a\x11wire/chores.proto\x1a\x10wire/clock.proto\x1a\x12wire/command.proto\x1a\x14wire/directory.proto\x1a\x11wire/repair.proto\"\xc8\n" +
 	"\n" +
 	"\bEnvelope\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
@@ -2188,7 +2196,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x15held_up_by_round_trip\x18\x0f \x01(\rR\x11heldUpByRoundTrip\x12&\n" +
 	"\x0fheld_up_by_disk\x18\xca\x01 \x01(\rR\fheldUpByDisk\x12\x13\n" +
 	"\x04room\x18\xd2\x01 \x01(\rR\x04room\x12\"\n" +
-	"\fdisk_stalled\x18\xd3\x01 \x01(\bR\vdiskStalled\"z\n" +
+	"\fdisk_stalled\x18\xd3\x01 \x01(\bR\vdiskStalled\x12\"\n" +
+	"\fmemory_tight\x18\xd4\x01 \x01(\bR\vmemoryTight\"z\n" +
 	"\aPackets\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\rR\x04sent\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x11R\x04lost\x12-\n" +

@@ -59,6 +59,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.HeldUpByDisk = m.HeldUpByDisk
 	r.Room = m.Room
 	r.DiskStalled = m.DiskStalled
+	r.MemoryTight = m.MemoryTight
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*GroupMessage, len(rhs))
 		for k, v := range rhs {
@@ -870,6 +871,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.DiskStalled != that.DiskStalled {
+		return false
+	}
+	if this.MemoryTight != that.MemoryTight {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1917,6 +1921,18 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemoryTight {
+		i--
+		if m.MemoryTight {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.DiskStalled {
 		i--
@@ -4080,6 +4096,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.DiskStalled {
 		n += 3
 	}
+	if m.MemoryTight {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5661,6 +5680,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskStalled = bool(v != 0)
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryTight", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MemoryTight = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10500,6 +10539,26 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DiskStalled = bool(v != 0)
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryTight", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MemoryTight = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

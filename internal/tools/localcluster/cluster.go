@@ -54,6 +54,8 @@ type Options struct {
 	// them at real: that of a proxy. It is called once for each node.
 	PeerAddr  func(node int, real string) string
 	ExtraArgs []string // For every node.
+	// Memory, if set, gives the bytes that each of so many nodes may take.
+	Memory func(nodes int) int64
 	// BeforeNodes, if set, runs once the ports are known to be free, before any node starts.
 	BeforeNodes func() error
 }

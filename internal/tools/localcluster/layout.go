@@ -94,6 +94,9 @@ func (l layout) nodes(o Options) []*Node {
 		} else {
 			n.Argv = append(n.Argv, "--join", strings.Join(addrs[:min(l.Nodes, mostSeeds)], ","))
 		}
+		if o.Memory != nil {
+			n.Argv = append(n.Argv, "--memory", fmt.Sprintf("%dMiB", o.Memory(l.Nodes)>>20))
+		}
 		n.Argv = append(n.Argv, o.ExtraArgs...)
 		if o.CPUs != nil {
 			n.cpus = o.CPUs(i)

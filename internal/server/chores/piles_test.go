@@ -1,0 +1,67 @@
+package chores_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	v1 "intentledger/api/intentledger/v1"
+	"intentledger/internal/server/chores"
+	"intentledger/internal/server/ledger"
+)
+
+// offer makes a call in every millisecond. Memory is tight from tightAt calls in flight on, each of which has an attempt.
+func (c *callers) offer(d, lasts time.Duration, tightAt int) (granted, mostInFlight int) {
+	before, inFlight := c.calls, 0
+	for _, views := range c.ends {
+		inFlight += len(views)
+	}
+	c.run(d, func() {
+		c.tracker.WeighPiles(c.now, inFlight >= tightAt, inFlight)
+		if c.call(lasts, committed, false).Ms == 0 {
+			inFlight++
+		}
+		mostInFlight = max(mostInFlight, inFlight)
+		inFlight -= len(c.ends[c.now+ms])
+	})
+	return c.calls - before, mostInFlight
+}
+
+func TestCallsThatPileUpArePausedOnceMemoryIsTight(t *testing.T) {
+	for _, lasts := range []time.Duration{30 * time.Second, time.Hour} {
+		c := newCallers()
+		c.offer(10*time.Second, 200*ms, 8000)
+		if _, most := c.offer(2*time.Minute, lasts, 8000); most > 9500 {
+			t.Errorf("%d calls of %v were in flight", most, lasts)
+		}
+		if other := c.tracker.Pause(c.now, chores.Provider{Name: "rail"}); other.Ms > 0 {
+			t.Errorf("another provider has the pause %+v", other)
+		}
+	}
+}
+
+func TestSlowCallsGoOnWhileThereIsMemory(t *testing.T) {
+	if granted, _ := newCallers().offer(time.Minute, 40*time.Second, 50_000); granted != 60_000 {
+		t.Errorf("%d of 60,000 calls were granted", granted)
+	}
+}
+
+func TestPromptCallsGoOnBesideAPile(t *testing.T) {
+	c := newCallers()
+	c.offer(10*time.Second, 20*ms, 1000)
+	c.run(time.Second, func() { c.call(10*ms, inDoubt, false) }) // Their workers have died.
+	if granted, _ := c.offer(10*time.Second, 20*ms, 0); granted != 10_000 {
+		t.Errorf("%d of 10,000 calls were granted", granted)
+	}
+}
+
+func TestOneWideStepIsNoPile(t *testing.T) {
+	c := newCallers()
+	for i := range 5000 {
+		view := ledger.ClaimView{Token: fmt.Sprint("mail-", i), Provider: airline.Name, State: v1.ClaimState_CLAIM_STATE_CLAIMED}
+		c.tracker.Moved(0, 0, ledger.Key{Name: "mailing"}, view)
+	}
+	if c.tracker.WeighPiles(time.Minute, true, 1); c.inOutage() {
+		t.Error("its provider is paused")
+	}
+}
