@@ -101,3 +101,50 @@ func TestADeadlineThatIsMetByManyEffectsCancelsNothing(t *testing.T) {
 		t.Errorf("the task is closed: %v; it lists %d effects", r.Closed(), len(task.Open))
 	}
 }
+
+func TestADeadlineWaitsForALiveStepToCaptureItsHold(t *testing.T) {
+	t.Parallel()
+	for _, ending := range []struct {
+		lines  []string
+		closed bool
+	}{
+		{[]string{"claim pay/1 C payment for=capture amount=300", "commit pay/1 C finish"}, false},
+		{[]string{"release pay/1"}, true},
+	} {
+		s := newScript(newReplica(t, nil))
+		for _, line := range append([]string{
+			"set requires=payment within=1000 or-cancel", "begin book a", "claim book/1 R hotel", "commit book/1 R finish",
+			"begin pay a", "claim pay/1 H payment for=hold amount=300", "upkeep later=1000", "commit pay/1 H",
+		}, ending.lines...) {
+			if s.Closed() {
+				t.Fatalf("the task is closed before %q", line)
+			}
+			s.play("%s", line)
+		}
+		if s.Closed() != ending.closed {
+			t.Errorf("after %q, the task is closed: %v", ending.lines, s.Closed())
+		}
+	}
+}
+
+func TestADeadlineCancelsNothingIfAnAccountCouldNotAnswer(t *testing.T) {
+	t.Parallel()
+	for because, closed := range map[wire.NoBecause]bool{
+		wire.NoBecause_NO_BECAUSE_UNSPECIFIED: false, wire.NoBecause_NO_BECAUSE_RECOUNTING: false, wire.NoBecause_NO_BECAUSE_UNKNOWN: true,
+	} {
+		s := newScript(newReplica(t, nil))
+		for _, line := range []string{"set requires=payment within=1000 or-cancel", "begin book a", "claim book/1 R hotel", "commit book/1 R finish"} {
+			s.play("%s", line)
+		}
+		charge := &v1.ClaimRequest{
+			Attempt: s.begin("pay", "a").Attempt, ClaimId: "P", Provider: "bank", Intent: &v1.Intent{Kind: "payment"}, Amount: 300,
+			Terms: &v1.Terms{Purpose: v1.Purpose_PURPOSE_CHARGE, Currency: "usd"}, Accounts: []string{"card"},
+		}
+		s.env.Accounts.Answer = &ledger.AccountAnswer{Asks: s.Apply(command(t, charge), s.nowMs, true).Asks, No: &wire.AccountNo{Because: because}}
+		s.run(charge)
+		s.env.Accounts.Answer = nil
+		if s.play("upkeep later=1000"); s.Closed() != closed || len(s.getTask().Open) != 1 {
+			t.Errorf("after %v the task is closed: %v, and lists %v", because, s.Closed(), s.getTask().Open)
+		}
+	}
+}
