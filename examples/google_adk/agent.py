@@ -19,17 +19,23 @@ async def run_adk(
     talk: Talk, model: str | BaseLlm, tools: Sequence[Any], request: str, needs_approval: Callable[[Call], bool]
 ) -> str:
     answers: dict[str, Any] = {}
+    has_ended = False
 
     async def after_model(llm_response: LlmResponse, **_: object) -> LlmResponse | None:
+        nonlocal has_ended
         if llm_response.partial:
             return None
-        if llm_response.finish_reason not in (None, types.FinishReason.STOP):
-            raise RuntimeError(f"the model was cut off: {llm_response.finish_reason}")
+        reason, content = llm_response.error_code or llm_response.finish_reason, llm_response.content
+        if reason != types.FinishReason.STOP and (reason or not content or not content.parts):
+            raise RuntimeError(f"the model was cut off: {reason or 'its answer is empty'}")
+        names = {tool.name for tool in await agent.canonical_tools()}
         calls: list[Call] = []
         for asked in llm_response.get_function_calls():
             asked.id = asked.id or f"adk-{uuid.uuid4()}"
-            calls.append({"id": asked.id, "name": asked.name or "", "args": asked.args or {}})
-        if any(map(needs_approval, calls)):
+            args = (asked.args or {}) if asked.name in names else None  # A misspelt name stops the turn.
+            calls.append({"id": asked.id, "name": asked.name or "", "args": args})
+        has_ended = not calls
+        if any(call["args"] is not None and needs_approval(call) for call in calls):
             with suppress(Paused):  # ADK would log it as a failure.
                 await talk.pause(calls)
             return LlmResponse(content=types.ModelContent("A person has been asked."))
@@ -50,4 +56,6 @@ async def run_adk(
     async for event in runner.run_async(user_id="user", session_id=session.id, new_message=message):
         if event.is_final_response() and event.content:
             said = "".join(part.text or "" for part in event.content.parts or [])
+    if not has_ended:
+        raise RuntimeError("the run stopped before the model had ended its work")
     return said

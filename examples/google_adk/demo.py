@@ -42,15 +42,16 @@ class Scripted(BaseLlm):
     moves: list[Move]
 
     async def generate_content_async(self, llm_request: LlmRequest, stream: bool = False) -> AsyncGenerator[Any]:
-        yield LlmResponse(content=types.ModelContent(self.moves.pop(0)(str(llm_request.contents))))
+        parts = self.moves.pop(0)(str(llm_request.contents))
+        yield LlmResponse(content=types.ModelContent(parts)) if parts else LlmResponse(error_code="PROHIBITED_CONTENT")
 
 
 def call(name: str, **args: object) -> types.Part:
     return types.Part.from_function_call(name=name, args=args)
 
 
-def pay_and_write(cents: int) -> Move:
-    return lambda _: [call("pay_back", cents=cents), call("send_email", text=f"'{cents} is on its way'")]
+def pay_and_write(cents: int, pay: str = "pay_back") -> Move:
+    return lambda _: [call(pay, cents=cents), call("send_email", text=f"'{cents} is on its way'")]
 
 
 def keep_and_write(heard: str) -> list[types.Part]:
@@ -60,6 +61,10 @@ def keep_and_write(heard: str) -> list[types.Part]:
 
 def done(_: str) -> list[types.Part]:
     return [types.Part(text="done")]
+
+
+def blocked(_: str) -> list[types.Part]:
+    return []
 
 
 def crash(_: str) -> list[types.Part]:
@@ -92,7 +97,7 @@ async def main() -> None:
             made.clear()
             try:
                 ending = await handle(ledger, ticket, *moves, approved=approved)
-            except (il.Unmet, ConnectionError):
+            except (il.Unmet, ConnectionError, RuntimeError):
                 print(f"{title}: {', '.join(made.values()) or 'nothing'}; not finished")
                 return None
             print(f"{title}: {', '.join(made.values()) or 'nothing'}; {ending.result or 'waits'}")
@@ -100,6 +105,8 @@ async def main() -> None:
 
         first, second, third = (f"ticket-{uuid.uuid4()}" for _ in range(3))
         await show("the bank declines", first, pay_and_write(99_000), done)
+        await show("the model misspells a tool", first, pay_and_write(900, "payback"), done)
+        await show("its last prompt is blocked", first, pay_and_write(900), blocked)
         await show("a run dies", second, lambda _: [call("pay_back", cents=1500)], crash)
         await show("its retry asks for 2000", second, pay_and_write(2000), keep_and_write, done)
         question = await show("a large sum", third, pay_and_write(7000))

@@ -14,6 +14,7 @@ export async function runMastra(talk: Talk, model: AgentConfig["model"], schemas
     id: "turns",
     async processOutputStep({ toolCalls = [], finishReason, messageList, abort }) {
       if (toolCalls.length > 0 && finishReason !== "tool-calls" && finishReason !== "stop") throw new Error(`the model was cut off: ${finishReason}`);
+      // A call that is malformed, or of a tool that the agent lacks, has no args. Give a plain tool a schema here too.
       const calls = toolCalls.map(({ toolCallId: id, toolName: name, args }) => ({ id, name, args: schemas[name]?.input.safeParse(args).data }));
       if (calls.some(needsApproval)) await talk.pause(calls).catch((why: unknown) => abort(String(why))); // Mastra would log it as a failure.
       answers = await talk.turn(calls);

@@ -36,9 +36,10 @@ const schemas = {
 type Move = (heard: string) => [tool: string, input: object][];
 
 const write = (cents: unknown): [string, object] => ["send_email", { text: `'${String(cents)} is on its way'` }];
-const payAndWrite = (cents: number): Move => () => [["pay_back", { cents }], write(cents)];
+const payAndWrite = (cents: number, pay = "pay_back"): Move => () => [[pay, { cents }], write(cents)];
 const keepAndWrite: Move = (heard) => [["keep_effect", { token: /token (\w{20})/.exec(heard)?.[1] }], write(/amount (\d+)/.exec(heard)?.[1])];
 const done: Move = () => [];
+const blocked: Move = () => [];
 const crash: Move = () => {
   throw new Error("the model is down");
 };
@@ -47,7 +48,9 @@ function scripted(moves: Move[]) {
   const usage = { inputTokens: { total: 1, noCache: 1, cacheRead: 0, cacheWrite: 0 }, outputTokens: { total: 1, text: 1, reasoning: 0 } };
   return new MockLanguageModelV4({
     async doGenerate({ prompt }) {
-      const calls = (moves.shift() ?? crash)(JSON.stringify(prompt)).map(([toolName, input]) => ({ type: "tool-call" as const, toolCallId: randomUUID(), toolName, input: JSON.stringify(input) }));
+      const move = moves.shift() ?? crash;
+      if (move === blocked) return { content: [], finishReason: { unified: "content-filter", raw: "" }, usage, warnings: [] };
+      const calls = move(JSON.stringify(prompt)).map(([toolName, input]) => ({ type: "tool-call" as const, toolCallId: randomUUID(), toolName, input: JSON.stringify(input) }));
       return { content: calls.length > 0 ? calls : [{ type: "text", text: "done" }], finishReason: { unified: calls.length > 0 ? "tool-calls" : "stop", raw: "" }, usage, warnings: [] };
     },
   });
@@ -71,6 +74,8 @@ async function show(title: string, ticket: string, moves: Move[], approved?: Que
 
 const [first, second, third] = [randomUUID(), randomUUID(), randomUUID()];
 await show("the bank declines", first, [payAndWrite(99_000), done]);
+await show("the model misspells a tool", first, [payAndWrite(900, "payback"), done]);
+await show("its last prompt is blocked", first, [payAndWrite(900), blocked]);
 await show("a run dies", second, [() => [["pay_back", { cents: 1500 }]], crash]);
 await show("its retry asks for 2000", second, [payAndWrite(2000), keepAndWrite, done]);
 const question = await show("a large sum", third, [payAndWrite(7000)]);

@@ -70,31 +70,40 @@ func (x *call) listIfKeptLate(s *step, c *claim) {
 	}
 }
 
-// onlyPausedAfter reports whether a claim's attempt went on to ask a question, and no run sent another of its kind before the answer came.
-// The run with that answer is no retry, since its model remembers the call.
+// onlyPausedAfter reports whether a claim's attempt asked or answered a question, and every later one of its kind was sent by a run
+// that knew of it. A run knows if it has accounted for the claim, or is making the calls that such a run asked about.
+// To resume is not enough, since the model that follows an answer may be a new one.
 func (t rulebook) onlyPausedAfter(c *claim, s *step) bool {
 	if s.turns == nil {
 		return false
 	}
-	own, later, asked := t.attemptOf(c.at), map[offset]bool{}, map[uint64]bool{}
-	for at := range t.factsBeyond(c.at, false) {
+	own := t.attemptOf(c.at)
+	knows, asked, answered := map[offset]bool{own: true}, map[uint64]bool{}, false
+	for at := range t.factsBeyond(own, false) {
+		if at > c.at+attemptSearchBytes {
+			break
+		}
 		var f fact
-		switch t.read(at, &f); {
-		case at > c.at+attemptSearchBytes:
-			return len(asked) > 0
+		t.read(at, &f)
+		switch isAware, isOfStep := knows[f.attempt]; {
 		case f.kind == factBegan && f.name == s.name:
-			later[at] = true
-		case f.kind == factGranted && later[f.attempt] && f.terms.kind == c.heldSlot().kind:
+			knows[at] = at == own
+		case !isOfStep:
+		case f.kind == factAccounted && f.claim == c.at:
+			knows[f.attempt] = true
+		case f.kind == factGranted && !isAware && f.terms.kind == c.heldSlot().kind:
 			return false
-		case f.kind == factTurn && f.attempt == own && t.turnsOf(s).TurnFact(uint64(at)).GetPaused() != nil:
-			asked[uint64(at)] = true
-		case f.kind == factTurn && later[f.attempt]:
-			if told := t.turnsOf(s).TurnFact(uint64(at)); asked[told.GetResumed().GetTurn()] || asked[told.GetOpened().GetQuestion()] {
-				return true
+		case f.kind == factTurn:
+			turn := t.turnsOf(s).TurnFact(uint64(at))
+			if isAware && turn.GetPaused() != nil {
+				asked[uint64(at)] = true
 			}
+			question := turn.GetOpened().GetQuestion()
+			knows[f.attempt] = isAware || asked[question]
+			answered = answered || f.attempt == own && question != 0
 		}
 	}
-	return len(asked) > 0
+	return answered || len(asked) > 0
 }
 
 func (x *call) listAsLeftOut(c *claim) {

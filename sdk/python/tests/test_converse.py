@@ -1,9 +1,12 @@
 """The hooks for a framework that has no adapter."""
 
 import asyncio
+import datetime
 import json
+import re
 from contextlib import suppress
 
+import pydantic
 import pytest
 
 import intentledger as il
@@ -26,6 +29,8 @@ class Desk:
 
         @il.protect(provider=hotel.provider, intent=lambda guest: il.Intent("seat", guest), name="seat")
         def seat(grant, guest):
+            if guest == "nobody":
+                raise il.Declined("no seat")
             return hotel.book(grant, guest)
 
         self.tools = [book, write, seat, keep_effect]
@@ -60,6 +65,18 @@ def both(room):
         {"id": "2", "name": "search", "args": {}},
         {"id": "3", "name": "write", "args": {"text": f"see you at {room}"}},
     ]
+
+
+def seat(guest):
+    return [{"id": guest, "name": "seat", "args": {"guest": guest}}]
+
+
+LETTER = both("ritz")[2:]
+
+
+async def seat_ann_and_ask(talk):
+    await talk.turn(seat("ann"))
+    await talk.pause(LETTER)
 
 
 async def briefing(talk):
@@ -151,9 +168,6 @@ def test_an_old_yes_does_not_finish_the_step_over_a_later_question(desk):
 
 
 def test_a_briefing_on_one_guest_does_not_make_up_for_another(desk):
-    def seat(guest):
-        return [{"id": guest, "name": "seat", "args": {"guest": guest}}]
-
     async def seat_ann_and_die(talk):
         await talk.turn(seat("ann"))
         await die(talk)
@@ -167,4 +181,143 @@ def test_a_briefing_on_one_guest_does_not_make_up_for_another(desk):
 def test_a_plain_function_is_refused_as_a_tool(desk):
     desk.tools.append(both)
     with pytest.raises(TypeError, match="protected"):
+        desk.run(briefing)
+
+
+@pytest.mark.parametrize("answer", ["approved", "rejected"])
+def test_the_model_after_an_answer_must_account_for_what_was_booked_before_it(desk, ledger, answer):
+    async def seat_anne(talk):
+        assert not await asyncio.to_thread(lambda: ledger.get_task(desk.task).open)
+        assert (await talk.turn(seat("anne")))["anne"].startswith("Not done")
+        token = re.search(r"seat.*token (\w+)", talk.briefing)[1]
+        await talk.turn([{"id": "k", "name": "keep_effect", "args": {"token": token}}])
+        return await talk.turn(seat("anne"))
+
+    options = {answer: desk.run(seat_ann_and_ask).question, "allow_undone": answer == "rejected"}
+    assert desk.run(seat_anne, **options).result == {"anne": "anne"}
+
+
+def test_the_model_after_a_yes_must_account_for_the_approved_call_too(desk):
+    question = desk.run(lambda talk: talk.pause(seat("ann"))).question
+    with pytest.raises(il.Unmet):
+        desk.run(lambda talk: talk.turn(seat("anne")), approved=question)
+    assert desk.hotel.standing() == ["ann"]
+
+
+def test_a_second_question_does_not_pass_for_having_accounted_for_it(desk):
+    second = desk.run(lambda talk: talk.pause(seat("anne")), approved=desk.run(seat_ann_and_ask).question).question
+    with pytest.raises(il.Unmet):
+        desk.run(briefing, approved=second)
+    assert desk.hotel.standing() == ["ann", "see you at ritz"]
+
+
+def test_an_approved_call_that_is_declined_keeps_the_step_from_finishing(desk):
+    async def ask(talk):
+        await talk.turn(seat("ann"))
+        await talk.pause(seat("nobody"))
+
+    with pytest.raises(il.Unmet):
+        desk.run(briefing, approved=desk.run(ask).question)
+
+
+def test_a_model_that_only_ends_keeps_more_effects_than_its_briefing_can_show(desk):
+    async def seat_all_and_ask(talk):
+        for guest in range(70):
+            await talk.turn(seat(f"guest {guest}"))
+        await talk.pause(LETTER)
+
+    first = desk.run(seat_all_and_ask).question
+    second = desk.run(lambda talk: talk.pause(both("ritz")[:1]), approved=first).question
+    assert desk.run(briefing, approved=second).result
+    assert len(desk.hotel.standing()) == 72
+
+
+@pytest.mark.parametrize("asks_first", [False, True])
+def test_a_mail_that_is_respelt_after_an_answer_is_listed(desk, ledger, asks_first):
+    mailer = il.Provider(f"mail-{desk.task}", nothing_to_undo=True, if_left_out="keep")
+    ledger.set_provider(mailer)
+
+    @il.protect(provider=mailer, intent=lambda guest: il.Intent("mail", guest), name="seat")
+    def seat_by_mail(grant, guest):
+        return "sent"
+
+    seat_by_mail.__name__ = "seat"
+    desk.tools[2] = seat_by_mail
+    question = desk.run((lambda talk: talk.pause(seat("ann"))) if asks_first else seat_ann_and_ask).question
+    desk.run(lambda talk: talk.turn(seat("anne")), approved=question)
+    assert [claim.intent.subject for claim in ledger.get_task(desk.task).open] == ["ann"]
+
+    desk.task += "-approved"  # Each has its own yes, so none is a slip.
+    question = None
+    for guest in "ann", "bob", "cy":
+        question = desk.run(lambda talk, guest=guest: talk.pause(seat(guest)), approved=question).question
+    desk.run(briefing, approved=question)
+    assert not ledger.get_task(desk.task).open
+
+
+def test_a_misspelt_tool_stops_its_turn_also_after_a_yes(desk):
+    calls = [{"id": "1", "name": "bok", "args": None}, *LETTER]
+    with pytest.raises(il.Unmet) as unmet:
+        desk.run(lambda talk: talk.turn(calls))
+    assert list(unmet.value.result) == ["3"]
+    with pytest.raises(il.Unmet):
+        desk.run(briefing, approved=desk.run(lambda talk: talk.pause(calls)).question)
+    assert desk.hotel.standing() == []
+
+    async def correct(talk):
+        return await talk.turn(calls[:1]) | await talk.turn(both("ritz"))
+
+    assert desk.run(correct).result == {"1": "ritz", "3": "see you at ritz"}
+
+
+def test_two_turns_at_once_each_keep_their_order(desk):
+    async def both_at_once(talk):
+        await asyncio.gather(talk.turn(both("full")), talk.turn(seat("ann")))
+
+    with pytest.raises(il.Unmet):
+        desk.run(both_at_once)
+    assert desk.hotel.standing() == ["ann"]
+
+
+class Letter(pydantic.BaseModel):
+    text: str
+
+
+DAY = datetime.date(2030, 5, 3)
+
+
+@pytest.mark.parametrize("pauses", [False, True])
+@pytest.mark.parametrize(("letter", "day"), [({"text": "hi"}, "2030-05-03"), (Letter(text="hi"), DAY)])
+def test_a_tool_gets_the_types_that_it_names(desk, pauses, letter, day):
+    got = []
+
+    @il.protect(provider=desk.hotel.provider, intent=il.Intent("email"), name="post")
+    def post(grant, letters: list[Letter], day: "datetime.date | None", copies: int):
+        got.append((letters, day, copies))
+        return desk.hotel.book(grant)
+
+    def calls(day):
+        return [{"id": "1", "name": "post", "args": {"letters": [letter], "day": day, "copies": 2.0}}]
+
+    desk.tools.append(post)
+    with pytest.raises(il.Unmet) as unmet:
+        desk.run(lambda talk: talk.turn(calls("soon")))
+    assert "do not fit" in unmet.value.result["1"]
+    ending = desk.run(lambda talk: (talk.pause if pauses else talk.turn)(calls(day)))
+    if pauses:
+        desk.run(briefing, approved=json.loads(json.dumps(ending.question)))
+    assert repr(got) == repr([([Letter(text="hi")], DAY, 2)])
+
+
+def test_a_question_is_refused_if_its_yes_would_get_other_arguments(desk):
+    with pytest.raises(TypeError, match="Annotate"):
+        desk.run(lambda talk: talk.pause([{"id": "1", "name": "write", "args": {"text": DAY}}]))
+
+
+def test_a_tool_that_takes_a_frameworks_context_is_refused(desk):
+    @il.protect(provider=desk.hotel.provider, intent=il.Intent("email"), name="post")
+    def post(grant, text, tool_context): ...
+
+    desk.tools.append(post)
+    with pytest.raises(TypeError, match="tool_context"):
         desk.run(briefing)

@@ -18,7 +18,7 @@ async function desk() {
       call: ({ room }: { room: string }, grant) => (room === "full" ? Promise.reject(new Declined("no room")) : hotel.book(grant)),
     }),
     write: ledger.protect({ name: "write", provider: hotel, intent: { kind: "email" }, call: (_: { text: string }, grant) => hotel.book(grant) }),
-    seat: ledger.protect({ name: "seat", provider: hotel, intent: ({ guest }: { guest: string }) => ({ kind: "seat", subject: guest }), call: (_, grant) => hotel.book(grant) }),
+    seat: ledger.protect({ name: "seat", provider: hotel, intent: ({ guest }: { guest: string }) => ({ kind: "seat", subject: guest }), call: ({ guest }, grant) => (guest === "nobody" ? Promise.reject(new Declined("no seat")) : hotel.book(grant)) }),
     keep_effect: keepEffect,
   };
   const run = (work: (talk: Talk) => Promise<unknown>, options?: Partial<ConversationStep>) => converse(ledger, { ...step, tools, requires: [], ...options }, work);
@@ -30,7 +30,7 @@ async function desk() {
     });
     return JSON.parse(JSON.stringify(question)) as Question;
   }
-  return { hotel, run, ask };
+  return { hotel, step, tools, run, ask };
 }
 
 test("a turn is made once", async () => {
@@ -126,4 +126,72 @@ test("a guard's question reaches the caller, and its yes makes the call", async 
 
 test("a plain function is refused as a tool", async () => {
   await assert.rejects((await desk()).run(briefing, { tools: { search: () => Promise.resolve("") } }), /ledger.protect/);
+});
+
+const seat = (guest: string): Call[] => [{ id: guest, name: "seat", args: { guest } }];
+const letter = ritz.slice(2);
+const seatAnnAndAsk = async (talk: Talk) => (await talk.turn(seat("ann")), talk.pause(letter));
+
+for (const answer of ["approved", "rejected"]) {
+  test(`the model after an answer must account for what was booked before it: ${answer}`, async () => {
+    const { hotel, step, run } = await desk();
+    const { question } = await run(seatAnnAndAsk);
+    await run(async (talk) => {
+      assert.deepEqual((await ledger.getTask(step.task)).open, []);
+      assert.match(String((await talk.turn(seat("anne"))).get("anne")), /^Not done/);
+      await talk.turn([{ id: "k", name: "keep_effect", args: { token: /seat.*token (\w+)/.exec(talk.briefing)?.[1] } }]);
+      assert.match(String((await talk.turn(seat("anne"))).get("anne")), /^room/);
+    }, { [answer]: question, allowUndone: answer === "rejected" });
+    assert.equal(hotel.calls, answer === "approved" ? 3 : 2);
+  });
+}
+
+test("the model after a yes must account for the approved call too", async () => {
+  const { hotel, run } = await desk();
+  const { question } = await run((talk) => talk.pause(seat("ann")));
+  await assert.rejects(run((talk) => talk.turn(seat("anne")).then(() => "done"), { approved: question }), { code: "unmet" });
+  assert.equal(hotel.calls, 1);
+});
+
+test("a second question does not pass for having accounted for it", async () => {
+  const { hotel, run } = await desk();
+  const { question: first } = await run(seatAnnAndAsk);
+  const { question: second } = await run((talk) => talk.pause(seat("anne")), { approved: first });
+  await assert.rejects(run(briefing, { approved: second }), { code: "unmet" });
+  assert.equal(hotel.calls, 2);
+});
+
+test("an approved call that is declined keeps the step from finishing", async () => {
+  const { run } = await desk();
+  const { question } = await run(async (talk) => (await talk.turn(seat("ann")), talk.pause(seat("nobody"))));
+  await assert.rejects(run(briefing, { approved: question }), { code: "unmet" });
+});
+
+test("a model that only ends keeps more effects than its briefing can show", async () => {
+  const { hotel, run } = await desk();
+  const { question: first } = await run(async (talk) => (await talk.turn(Array.from({ length: 70 }, (_, i) => seat(`guest ${i}`)).flat()), talk.pause(letter)));
+  const { question: second } = await run((talk) => talk.pause(ritz.slice(0, 1)), { approved: first });
+  assert.deepEqual([await run(() => Promise.resolve("done"), { approved: second }), hotel.calls], [{ result: "done" }, 72]);
+});
+
+test("a misspelt tool stops its turn, also after a yes", async () => {
+  const { hotel, run } = await desk();
+  const calls = [{ id: "1", name: "bok", args: undefined }, ...letter];
+  await assert.rejects(run(async (talk) => assert.deepEqual([...(await talk.turn(calls)).keys()], ["3"])), { code: "unmet" });
+  const approved = JSON.parse(JSON.stringify((await run((talk) => talk.pause(calls))).question)) as Question;
+  await assert.rejects(run(briefing, { approved }), { code: "unmet" });
+  assert.equal(hotel.calls, 0);
+  await run(async (talk) => (await talk.turn(calls.slice(0, 1)), talk.turn(letter).then(() => "done")));
+  assert.equal(hotel.calls, 1);
+});
+
+test("a yes gets the arguments as they were parsed", async () => {
+  const { hotel, run } = await desk();
+  const got: unknown[] = [];
+  const tools = { write: ledger.protect({ provider: hotel, intent: { kind: "email" }, request: () => "a letter", call: (args: object, grant) => (got.push(args), hotel.book(grant)) }) };
+  const askAbout = (args: object) => run((talk) => talk.pause([{ id: "1", name: "write", args }]), { tools });
+  await assert.rejects(askAbout({ at: new (class Place {})() }), { code: "invalid", message: /cannot be stored for a yes/ });
+  const args = { day: new Date("2030-05-03"), cents: 7n };
+  await run(briefing, { tools, approved: JSON.parse(JSON.stringify((await askAbout(args)).question)) as Question });
+  assert.deepEqual(got, [args]);
 });

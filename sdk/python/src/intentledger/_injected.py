@@ -25,7 +25,7 @@ _PACKAGES_WITH_A_CONTEXT = ("google.adk.", "mcp.", "fastmcp.", "workflows.", "ll
 def default_request(tool: Callable[..., Any], signature: inspect.Signature) -> Callable[[Mapping[str, Any]], Any]:
     @cache  # At first use, when the names in postponed annotations are defined.
     def parameters() -> tuple[list[str], set[str], set[str]]:
-        every = {name: list(_markers(_resolved(tool, p.annotation))) for name, p in signature.parameters.items()}
+        every = {name: list(_markers(resolved(tool, p.annotation))) for name, p in signature.parameters.items()}
         wanted = {name: found for name, found in every.items() if not any(map(_of_one_run, found))}
         injected = {name for name, found in wanted.items() if any("InjectedToolArg" in _names(m) for m in found)}
         # An application may inject the user's id, which a check needs, or its database client.
@@ -39,7 +39,11 @@ def default_request(tool: Callable[..., Any], signature: inspect.Signature) -> C
     return request
 
 
-def _resolved(tool: Callable[..., Any], annotation: Any) -> Any:
+def is_injected(tool: Callable[..., Any], parameter: inspect.Parameter) -> bool:
+    return any(map(_of_one_run, _markers(resolved(tool, parameter.annotation))))
+
+
+def resolved(tool: Callable[..., Any], annotation: Any) -> Any:
     with suppress(NameError):  # A name that is imported only for type checkers.
         holder = type("Holder", (), {"__annotations__": {"it": annotation}})
         namespace = getattr(inspect.unwrap(tool), "__globals__", {})

@@ -8,7 +8,8 @@ from dataclasses import dataclass
 from typing import Any, NoReturn, TypedDict, Unpack
 
 from ._adapter import calls as tool_calls
-from ._adapter.run import Conversation, conversing
+from ._adapter.parsing import as_json, parse, refuse_injected
+from ._adapter.run import Conversation, begin, conversing, within
 from ._adapter.tools import cancel_any_effect, cancel_effect, keep_effect
 from ._adapter.turns import Planned, Turns, is_protected
 from ._asyncio import AsyncLedger
@@ -26,7 +27,7 @@ class Call(TypedDict):
     id: str
     name: str
     args: Mapping[str, Any] | None
-    """None if the framework has found them malformed."""
+    """As the model wrote them. None if they are malformed, or the agent has no tool of that name."""
 
 
 class Question(TypedDict):
@@ -49,7 +50,6 @@ class Talk:
 
     def __init__(self, conversation: Conversation, tools: Mapping[str, Callable[..., Any]]) -> None:
         self._conversation, self._tools = conversation, tools
-        self._turns = Turns(conversation.attempt)
         self._question: Question | None = None
         self._stop: BaseException | None = None
         self.briefing = ""
@@ -64,60 +64,84 @@ class Talk:
 
     async def pause(self, calls: Sequence[Call]) -> NoReturn:
         """In place of `turn`: stores the message's protected calls as a question, and ends the run with Paused."""
-        planned = [call._replace(pause=Unapproved()) for call in self._planned(calls)]
-        if not planned:
+        stored = [self._stored(call) for call in calls if self._is_of_turn(call)]
+        planned = [call._replace(pause=Unapproved()) for call in self._planned(stored)]
+        if not any(call.function for call in planned):
             raise ValueError("pause needs a call of one of the tools that converse was given")
-        self._turns.open(planned)
+        Turns(self._conversation.attempt).open(planned)
         asked = await self._conversation.pause(_place_of(planned), planned)
-        self._question = {"id": asked, "calls": [call for call in calls if call["name"] in self._tools]}
+        self._question = {"id": asked, "calls": stored}
         self._stop = Paused("the step waits for an approval", asked)
         raise self._stop
 
-    async def _resume(self, question: Question | None, *, rejecting: bool = False) -> list[Planned]:
-        planned = self._planned(question["calls"] if question else [])
-        await self._conversation.start(
-            _place_of(planned), [str(c.id) for c in planned if rejecting], brief=not rejecting
-        )
-        if question and self._conversation.approval != question["id"]:
-            raise Stale("STALE: no pause of this step asked that question, or a later one has taken its place")
-        return planned
+    def _stored(self, call: Call) -> Call:
+        """The call as JSON, from which its yes must get the same arguments."""
+        stored: Call = {**call, "args": json.loads(as_json(call["args"]))}
+        if (tool := self._tools.get(call["name"])) and parse(tool, stored["args"]) != parse(tool, call["args"]):
+            raise TypeError(f"a question is JSON, which would change the arguments of {tool.__name__}. Annotate them")
+        return stored
 
-    async def _begin(self, approved: Question | None, rejected: Question | None) -> None:
-        planned = await self._resume(approved)
-        lines = [self._conversation.briefing(list) or self._conversation.attempt.briefing]
+    async def _take_answer(self, question: Question, *, is_yes: bool) -> list[str]:
+        """Makes or rejects the question's calls, and returns what the next model is to be told of them."""
+        conversation, planned = self._conversation, self._planned(question["calls"])
+        await conversation.start(_place_of(planned), [] if is_yes else [str(c.id) for c in planned], brief=False)
+        if conversation.approval != question["id"]:
+            raise Stale("STALE: no pause of this step asked that question, or a later one has taken its place")
+        own = [call for call in planned if call.function]
+        if not is_yes:
+            return [f"A person said no to {call.tool} {call.written}. Do not ask for it again." for call in own]
+        record = conversation.attempt._state.calls
+        held_before = record.held()
         answers = await self._make(planned, resumed=True)
-        lines += [f"A person approved {c.tool} {c.written}. Its answer: {answers[str(c.id)]}" for c in planned]
-        refused = self._planned(rejected["calls"] if rejected else [])
-        lines += [f"A person said no to {call.tool} {call.written}. Do not ask for it again." for call in refused]
-        self.briefing = "\n".join(filter(None, lines))
+        conversation.approved |= record.held() - held_before
+        return [f"A person approved {call.tool} {call.written}. Its answer: {answers[str(call.id)]}" for call in own]
+
+    async def _run(self, work: Callable[["Talk"], Awaitable[Any]], told: Sequence[str] = ()) -> Ending:
+        conversation = self._conversation
+        self.briefing = "\n".join(filter(None, [conversation.briefing(list) or conversation.attempt.briefing, *told]))
+        try:
+            result = await work(self)
+        except Exception:
+            if self._stop is None:
+                raise
+        if self._question is not None:
+            return Ending(question=self._question)
+        if self._stop is not None:
+            raise self._stop
+        return Ending(await conversation.finish(result))
+
+    def _is_of_turn(self, call: Call) -> bool:
+        """A malformed call stops its turn under any name, since the model may have misspelt that of a payment."""
+        return call["name"] in self._tools or call.get("args", {}) is None
 
     def _planned(self, calls: Sequence[Call]) -> list[Planned]:
         if self._stop is not None:  # A framework may catch an error, and go on.
             raise self._stop
-        own = [call for call in calls if call["name"] in self._tools]
+        own = list(filter(self._is_of_turn, calls))
         if len({call["id"] for call in own}) < len(own):
             raise ValueError("each call of a turn needs an id of its own")
-        return [_plan(call, self._tools[call["name"]]) for call in own]
+        return [_plan(call, self._tools.get(call["name"])) for call in own]
 
     async def _make(self, planned: list[Planned], *, resumed: bool = False) -> dict[str, Any]:
-        if not planned:
+        if not (own := [call for call in planned if call.function]):
             return {}
-        turn = self._turns.open(planned, resumed=resumed)
+        turns = Turns(self._conversation.attempt)  # Sub-agents that share this talk have their turns at once.
+        turn = turns.open(planned, resumed=resumed)
         if resumed:
             self._conversation.carry_on(turn)
-        answers = await asyncio.gather(*map(self._answer, planned), return_exceptions=True)
-        self._turns.close()
-        self._stop = next((answer for answer in answers if isinstance(answer, BaseException)), None)
+        answers = await asyncio.gather(*(self._answer(turns, call) for call in own), return_exceptions=True)
+        turns.close()
+        self._stop = self._stop or next((answer for answer in answers if isinstance(answer, BaseException)), None)
         if self._stop is not None:
             raise self._stop
-        return {str(call.id): answer for call, answer in zip(planned, answers, strict=True)}
+        return {str(call.id): answer for call, answer in zip(own, answers, strict=True)}
 
-    async def _answer(self, planned: Planned) -> Any:
+    async def _answer(self, turns: Turns, planned: Planned) -> Any:
         if planned.refused:
             return f"Not done: the arguments do not fit {planned.tool}."
         attempt, tool = self._conversation.attempt, self._tools[planned.tool]
         try:
-            with tool_calls.running(attempt, self._turns.join(planned)) as call:
+            with tool_calls.running(attempt, turns.join(planned)) as call:
                 if inspect.iscoroutinefunction(tool):
                     answer = await tool(**planned.arguments())
                 else:
@@ -129,14 +153,10 @@ class Talk:
         return tool_calls.with_notes(answer, await tool_calls.notes_on(attempt, call, list))
 
 
-def _plan(call: Call, tool: Callable[..., Any]) -> Planned:
-    args = call["args"]
-    planned = Planned(call["id"], call["name"], tool, lambda: args or {}, json.dumps(args, ensure_ascii=False))
-    try:
-        inspect.signature(tool).bind(**args)  # type: ignore[arg-type]
-    except TypeError:
-        return planned._replace(refused=True)
-    return planned
+def _plan(call: Call, tool: Callable[..., Any] | None) -> Planned:
+    arguments = None if tool is None else parse(tool, call["args"])
+    written = as_json(call["args"])
+    return Planned(call["id"], call["name"], tool, lambda: arguments or {}, written, refused=arguments is None)
 
 
 def _place_of(planned: Sequence[Planned]) -> list[tuple[str, str, str]]:
@@ -164,27 +184,28 @@ async def converse(
     by_name = {tool.__name__: tool for tool in tools}
     if len(by_name) < len(tools) or not all(map(is_protected, tools)):
         raise TypeError("tools must be protected functions with different names. Leave the others to the framework")
+    for tool in tools:
+        refuse_injected(tool)
     offered(by_name)
-    told_no = None
-    if rejected:  # In an attempt of its own. The one that resumes a question is held to its calls.
+    if not (question := approved or rejected):
         async with conversing(ledger, task, step, options) as conversation:
-            if not isinstance(conversation, Finished):
-                await Talk(conversation, by_name)._resume(rejected, rejecting=True)
-                told_no = conversation
-    async with conversing(ledger, task, step, options) as conversation:
-        if isinstance(conversation, Finished):
-            return Ending(conversation.result)
-        talk = Talk(conversation, by_name)
-        await talk._begin(approved, rejected)
-        if told_no is not None:
-            await conversation.count_on(told_no)
-        try:
-            result = await work(talk)
-        except Exception:
-            if talk._stop is None:
-                raise
-        if talk._question is not None:
-            return Ending(question=talk._question)
-        if talk._stop is not None:
-            raise talk._stop
-        return Ending(await conversation.finish(result))
+            if isinstance(conversation, Finished):
+                return Ending(conversation.result)
+            await conversation.start([], [], brief=True)
+            return await Talk(conversation, by_name)._run(work)
+
+    # The answer has an attempt of its own. The model that follows is a new one, so to the ledger it must be a retry.
+    answered = await begin(ledger, task, step, options)
+    if isinstance(answered, Finished):
+        return Ending(answered.result)
+    try:
+        with within(answered.attempt):
+            told = await Talk(answered, by_name)._take_answer(question, is_yes=bool(approved))
+        # A release in between would list the step as stopped.
+        async with conversing(ledger, task, step, {**options, "takeover": True}) as conversation:
+            if isinstance(conversation, Finished):
+                return Ending(conversation.result)
+            await conversation.follow(answered, said_yes=bool(approved))
+            return await Talk(conversation, by_name)._run(work, told)
+    finally:
+        await answered.attempt.release()

@@ -1,5 +1,5 @@
 import { randomUUID } from "node:crypto";
-import type { Attempt } from "../attempt.js";
+import { Attempt } from "../attempt.js";
 import { type Claim, isSameName, wireIntent } from "../claim.js";
 import { invalid, isCode, isForTheModel, LedgerError, must } from "../errors.js";
 import { IfDiffers, TurnCallEnd } from "../gen/intentledger/v1/ledger_pb.js";
@@ -24,14 +24,18 @@ export class Conversation {
   readonly stopped = new Stop();
   /** The tokens of the effects that the model counts on. */
   readonly told = new Set<string>();
+  /** Under the hooks, the effects that a person has said yes to. */
+  readonly approved = new Set<string>();
   /** The pause that the conversation carries on from. */
   resumed: Pause | undefined;
   /** The tokens of the effects that the briefing showed as standing. */
-  #briefed: string[] = [];
+  readonly #briefed = new Set<string>();
   /** The view that is in force until the model has read its briefing. */
   #resumedView: string | undefined;
 
   constructor(readonly attempt: Attempt) {
+    // Its tools would not find this copy's turns, and would go unheld.
+    if (!(attempt instanceof Attempt)) throw invalid("the ledger comes from another copy of the intentledger package than this adapter. Bundle or install only one");
     follow(this.stopped, attempt.parts.life.signal);
   }
 
@@ -40,19 +44,31 @@ export class Conversation {
    * It first waits for the checks, as the model's first call would, so that the model is told what they found.
    */
   async open(marks: ReadonlySet<string>, answers: boolean): Promise<string> {
-    await this.attempt.inherited().catch((error: unknown) => {
-      if (!isCode(error, "unresolved")) throw error;
-    });
-    this.resumed = recallPause(this.attempt, marks, answers);
-    const { briefing, briefed } = this.resumed ? await this.#resume(this.resumed) : this.attempt.parts.begun;
-    this.#briefed = briefed;
+    return this.#open(recallPause(this.attempt, marks, answers));
+  }
+
+  /**
+   * In place of `open`, for a new model that follows the attempt which took a question's answer. It remembers nothing,
+   * so it owes every effect, as any retry does. After a yes it also answers for the failures.
+   */
+  async follow(answered: Conversation, saidYes: boolean): Promise<string> {
+    const { resumed, attempt: { parts: { outcomes } } } = answered;
+    const known = resumed && { ...resumed, told: [], approved: [], outcomes: outcomes.all, malformed: [...outcomes.malformed] };
+    const briefing = await this.#open(saidYes ? known : undefined);
+    if (saidYes) this.attempt.parts.outcomes.lastFailure = outcomes.lastFailure;
+    for (const token of answered.approved) this.approved.add(token);
+    for (const token of [...answered.told, ...answered.#briefed]) this.#briefed.add(token); // A briefing has room for only some of them.
     return briefing;
   }
 
-  /** Keeps the effects that the model was told of in an earlier attempt. It will not ask for them again. */
-  async countOn(told: Iterable<string>): Promise<void> {
-    for (const token of told) this.told.add(token);
-    await Promise.all(this.attempt.parts.resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));
+  async #open(resumed: Pause | undefined): Promise<string> {
+    await this.attempt.inherited().catch((error: unknown) => {
+      if (!isCode(error, "unresolved")) throw error;
+    });
+    this.resumed = resumed;
+    const { briefing, briefed } = resumed ? await this.#resume(resumed) : this.attempt.parts.begun;
+    for (const token of [...briefed, ...(resumed?.briefed ?? [])]) this.#briefed.add(token);
+    return briefing;
   }
 
   /** Notes that the model is being called. It then reads the briefing, which tells it what has changed during a pause. */
@@ -74,11 +90,14 @@ export class Conversation {
   }
 
   /** `asWritten` gives a call's input as the model wrote it. */
-  async pause(marks: string[], { members, refused }: Turn, asWritten: (tool: string, input: unknown) => unknown): Promise<void> {
+  async pause(marks: string[], { members, refused }: Turn, asWritten: (tool: string, input: unknown) => unknown, parsed?: Pause["parsed"]): Promise<void> {
     const { outcomes } = this.attempt.parts;
     await storePause(this.attempt, {
       marks,
       told: [...this.told],
+      briefed: [...this.#briefed],
+      approved: [...this.approved],
+      parsed,
       outcomes: outcomes.all,
       malformed: [...outcomes.malformed],
       turnRefused: refused,
@@ -106,7 +125,7 @@ export class Conversation {
     const isDoubted = ({ token, intent }: Claim) =>
       asks.some(({ plans = [], cancel }) => cancel === token || plans.some((plan) => plan.changes === token || isSameName(plan.intent.kind, intent.kind))) ||
       outcomes.all.some((call) => call.token === token || (call.inTheWay?.includes(token) && isSameName(call.intent?.kind, intent.kind)));
-    if (!claims.some(isOwed) || !claims.every((claim) => this.#briefed.includes(claim.token) && !isDoubted(claim))) return false;
+    if (!claims.some(isOwed) || !claims.every((claim) => this.#briefed.has(claim.token) && !isDoubted(claim))) return false;
     await Promise.all(claims.map(({ token }) => this.#keep(token)));
     return !claims.some(isOwed);
   }
@@ -115,15 +134,18 @@ export class Conversation {
   async finish(result: unknown): Promise<unknown> {
     const { resolver } = this.attempt.parts;
     // A model that was briefed on an effect, and has ended its work without cancelling it, has kept it.
-    await Promise.all(resolver.owed().filter(({ token }) => this.#briefed.includes(token)).map(({ token }) => this.#keep(token)));
+    await Promise.all(resolver.owed().filter(({ token }) => this.#briefed.has(token)).map(({ token }) => this.#keep(token)));
     return this.attempt.finish(result);
   }
 
   async #resume(pause: Pause) {
-    const { life, outcomes } = this.attempt.parts;
+    const { life, outcomes, resolver } = this.attempt.parts;
     outcomes.all = pause.outcomes;
     for (const tool of pause.malformed) outcomes.malformed.add(tool);
-    await this.countOn(pause.told);
+    for (const token of pause.approved ?? []) this.approved.add(token);
+    for (const token of [...pause.told, ...this.approved]) this.told.add(token);
+    // The model will not ask for these again.
+    await Promise.all(resolver.owed().filter(({ token }) => this.told.has(token)).map(({ token }) => this.#keep(token)));
     await this.#restoreDrift();
     const begun = await life.fly(undefined, (signal) => life.beginAgain(signal, pause.approval));
     life.seen = this.#resumedView = begun.view;

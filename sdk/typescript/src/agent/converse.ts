@@ -7,10 +7,11 @@ import { currentToolCall } from "./call.js";
 import { type AgentStep, Conversation, needRequires } from "./conversation.js";
 import { isProtected, memberOf } from "./member.js";
 import { ModelCall } from "./modelcall.js";
+import { asJson, packParsed, unpack } from "./parsed.js";
 import { wordingOf } from "./pause.js";
 import { type Member, Turn } from "./turn.js";
 
-/** A tool call in a model's message. Its `args` are undefined if the framework has found them malformed. */
+/** A tool call in a model's message. Its `args` are undefined if they are malformed, or the agent has no tool of that name. */
 export interface Call {
   id: string;
   name: string;
@@ -65,12 +66,13 @@ export class Talk {
   /** In place of `turn`: stores the message's protected calls as a question, and ends the run with `paused`. */
   async pause(calls: readonly Call[]): Promise<never> {
     const members = this.#membersOf(calls);
-    if (members.length === 0) throw invalid("pause needs a call of one of the tools that converse was given");
+    if (!members.some(({ isProtected }) => isProtected)) throw invalid("pause needs a call of one of the tools that converse was given");
+    const parsed = packParsed(members);
     for (const member of members) if (member.state === "waiting") member.state = "paused";
     const [turn, id] = [new Turn(this.conversation, members), randomUUID()];
     this.conversation.closeTurn(turn);
-    await this.conversation.pause([id], turn, (_, input) => input);
-    this.question = { id, calls: calls.filter(({ name }) => Object.hasOwn(this.tools, name)) };
+    await this.conversation.pause([id], turn, (_, input) => input, parsed);
+    this.question = { id, calls: members.map(({ id, tool, input }) => ({ id, name: tool, args: asJson(input) })) };
     throw (this.#failure = new LedgerError("paused", "the step waits for an approval"));
   }
 
@@ -80,29 +82,24 @@ export class Talk {
     this.conversation.stopped.throwIfAborted();
   }
 
-  /** @internal */
-  async begin({ approved, rejected }: ConversationStep): Promise<void> {
-    const { briefing, members } = await this.#resume(approved);
-    const answers = await this.#make(new Turn(this.conversation, members, { approval: this.conversation.resumed?.approval }));
+  /** @internal Makes or rejects the question's calls, and returns what the next model is to be told of them. */
+  async takeAnswer(question: Question, isYes: boolean): Promise<string[]> {
+    const { conversation } = this;
+    await conversation.open(new Set([question.id]), true);
+    const shown = this.#membersOf(question.calls);
+    if (!this.#wasAsked(shown)) throw new LedgerError("stale", "no pause of this step asked that question");
     const worded = ({ tool, input }: Member) => `${tool} ${JSON.stringify(input)}`;
-    this.conversation.briefed();
-    this.briefing = [
-      briefing,
-      ...members.map((member) => `A person approved ${worded(member)}. Its answer: ${asText(answers.get(member.id))}`),
-      ...this.#membersOf(rejected?.calls ?? []).map((member) => `A person said no to ${worded(member)}. Do not ask for it again.`),
-    ].filter(Boolean).join("\n");
-  }
-
-  /** @internal */
-  async reject(question: Question): Promise<void> {
-    for (const { id } of (await this.#resume(question)).members) await this.conversation.rejected(id);
-  }
-
-  async #resume(question: Question | undefined): Promise<{ briefing: string; members: Member[] }> {
-    const briefing = await this.conversation.open(new Set(question && [question.id]), question !== undefined);
-    const members = this.#membersOf(question?.calls ?? []);
-    if (question && !this.#wasAsked(members)) throw new LedgerError("stale", "no pause of this step asked that question");
-    return { briefing, members };
+    const own = shown.filter(({ isProtected }) => isProtected);
+    if (!isYes) {
+      for (const { id } of shown) await conversation.rejected(id);
+      return own.map((member) => `A person said no to ${worded(member)}. Do not ask for it again.`);
+    }
+    const parsed = new Map(Object.entries(conversation.resumed?.parsed ?? {}).map(([id, packed]) => [id, unpack(packed)]));
+    const members = this.#membersOf(question.calls.map((call) => ({ ...call, args: call.args === undefined ? undefined : (parsed.get(call.id) ?? call.args) })));
+    const toldBefore = new Set(conversation.told);
+    const answers = await this.#make(new Turn(conversation, members, { approval: conversation.resumed?.approval }));
+    for (const token of conversation.told) if (!toldBefore.has(token)) conversation.approved.add(token);
+    return own.map((member) => `A person approved ${worded(member)}. Its answer: ${asText(answers.get(member.id))}`);
   }
 
   /** Whether these are the calls of the resumed pause, all of them, and as they were shown. */
@@ -114,13 +111,15 @@ export class Talk {
 
   #membersOf(calls: readonly Call[]): Member[] {
     this.throwIfStopped();
-    const own = calls.filter(({ name }) => Object.hasOwn(this.tools, name));
+    const toolOf = (name: string) => (Object.hasOwn(this.tools, name) ? this.tools[name] : undefined);
+    // A malformed call stops its turn under any name, since the model may have misspelt that of a payment.
+    const own = calls.filter(({ name, args }) => toolOf(name) !== undefined || args === undefined);
     if (new Set(own.map(({ id }) => id)).size < own.length) throw invalid("each call of a turn needs an id of its own");
-    return own.map(({ id, name, args }) => memberOf(this.conversation.attempt, this.tools[name], { id, tool: name, input: args, invalid: args === undefined }));
+    return own.map(({ id, name, args }) => memberOf(this.conversation.attempt, toolOf(name), { id, tool: name, input: args, invalid: args === undefined }));
   }
 
   async #make(turn: Turn): Promise<Map<string, unknown>> {
-    const answers = await Promise.all(turn.members.map(async (member) => [member.id, await this.#answer(turn, member)] as const));
+    const answers = await Promise.all(turn.members.filter(({ isProtected }) => isProtected).map(async (member) => [member.id, await this.#answer(turn, member)] as const));
     this.conversation.closeTurn(turn);
     this.throwIfStopped();
     return new Map(answers);
@@ -152,25 +151,28 @@ export async function converse(ledger: Ledger, step: ConversationStep, work: (ta
   needRequires(own satisfies Step);
   if (approved && rejected) throw invalid("a question is either approved or rejected");
   if (!Object.values(tools).every(isProtected)) throw invalid("tools must be functions that ledger.protect returned. Leave the others to the framework");
-  let toldNo: Conversation | undefined;
-  if (rejected) {
-    // In an attempt of its own. The one that resumes a question is held to its calls.
-    const attempt = await ledger.begin(own);
-    if (attempt.done) return { result: attempt.result };
-    await new Talk(ledger, (toldNo = new Conversation(attempt)), tools).reject(rejected).finally(() => attempt.release());
-  }
+  // The answer has an attempt of its own. The model that follows is a new one, so to the ledger it must be a retry.
+  const question = approved ?? rejected;
+  const first = question && (await ledger.begin(own));
+  if (first?.done) return { result: first.result };
   let talk: Talk | undefined;
   try {
-    const result = await ledger.run(own, async (attempt) => {
+    const answered = first && new Conversation(first);
+    const told = question && answered ? await new Talk(ledger, answered, tools).takeAnswer(question, question === approved) : [];
+    // A release in between would list the step as stopped.
+    const result = await ledger.run(first ? { ...own, takeover: true } : own, async (attempt) => {
       const conversation = new Conversation(attempt);
+      const briefing = await (answered ? conversation.follow(answered, question === approved) : conversation.open(new Set(), false));
+      conversation.briefed();
       const begun = (talk = new Talk(ledger, conversation, tools));
-      await begun.begin(step);
-      if (toldNo) await conversation.countOn(toldNo.told);
+      begun.briefing = [briefing, ...told].filter(Boolean).join("\n");
       return conversation.finish(await currentToolCall.run(undefined, () => work(begun)).finally(() => begun.throwIfStopped()));
     });
     return { result };
   } catch (error) {
     if (talk?.question) return { question: talk.question };
     throw error;
+  } finally {
+    await first?.release();
   }
 }

@@ -8,6 +8,7 @@ import { CallEnd, CallOutcomeSchema } from "../gen/intentledger/v1/ledger_pb.js"
 import { type FollowUp, wireTerms } from "../money.js";
 import { type CallOutcome, isFailure } from "../outcomes.js";
 import { pausedCalls } from "../question.js";
+import { asJson } from "./parsed.js";
 import type { Member } from "./turn.js";
 
 /** Tells this adapter's paused turns from others. Release 0.6.0 stored the same memos as decisions, under keys that begin so. */
@@ -18,6 +19,12 @@ export interface Memo {
   marks: string[];
   /** The tokens of the effects that the model counts on. */
   told: string[];
+  /** Those that it was only briefed on. */
+  briefed?: string[];
+  /** Under the hooks, those that a person has said yes to. A later yes need not account for them. */
+  approved?: string[];
+  /** Under the hooks, by a call's id: its arguments, if JSON would change them. See parsed.ts. */
+  parsed?: Record<string, string>;
   outcomes: CallOutcome[];
   malformed: string[];
   /** A call of the turn that paused was refused, so those that await approval must not be sent either. */
@@ -45,8 +52,7 @@ export interface Pause extends Memo {
 
 /** Names a call as a person is shown it. It survives a trip through JSON, whatever the order of the keys. */
 export function wordingOf(id: string, tool: string, input: unknown): string {
-  const plain: unknown = JSON.parse(JSON.stringify([id, tool, input], (_, value: unknown) => (typeof value === "bigint" ? String(value) : value)));
-  return createHash("sha256").update(json.encode(plain)).digest("hex").slice(0, 32);
+  return createHash("sha256").update(json.encode(asJson([id, tool, input]))).digest("hex").slice(0, 32);
 }
 
 /** `waiting` are the calls that the answer decides on. */

@@ -35,7 +35,7 @@ async def brief(a: AttemptState, scope: Scope, remembered_view: str = "") -> pb.
 
 def at_pause(a: AttemptState) -> dict[str, Any]:
     """What a run knows besides its calls, for `resume`."""
-    return {"shown": sorted(a.calls.shown), "briefed": sorted(a.calls.briefed)}
+    return {"shown": sorted(a.calls.shown), "briefed": sorted(a.calls.briefed), "of_others": sorted(a.calls.of_others)}
 
 
 async def resume(a: AttemptState, scope: Scope, known: Mapping[str, Any], turn: str = "", view: str = "") -> None:
@@ -45,7 +45,8 @@ async def resume(a: AttemptState, scope: Scope, known: Mapping[str, Any], turn: 
     """
     a.calls.shown.update(known.get("shown", ()))
     a.calls.briefed.update(known.get("briefed", ()))
-    await keep_owed(a, scope, a.calls.held())
+    a.calls.of_others.update(known.get("of_others", ()))
+    await keep_owed(a, scope, (a.calls.held() - set(known.get("forgotten", ()))) | set(known.get("approved", ())))
     if not turn and view in ("", OLDEST_VIEW):
         await _refuse_if_changed(a, scope)
     with a.flight(scope):
