@@ -517,3 +517,10 @@ def test_a_charge_waits_for_its_room_through_failovers(binary, tmp_path, hotel, 
         with nullcontext() if paid else pytest.raises(il.Unmet):
             run_graph(ledger, graph, ASK, task="trip", step="trip", requires=[], lease=60)
     assert (paid_early, bank.total()) == ([0], paid)
+
+
+def test_a_blocked_prompt_does_not_finish_the_step(run, tools):
+    blocked = AIMessage("", response_metadata={"prompt_feedback": {"block_reason": "PROHIBITED_CONTENT"}})
+    with pytest.raises(il.Unmet, match="empty"):
+        run(agent(tools, [HARBOUR], blocked))
+    run(agent(tools, AIMessage("", response_metadata={"finish_reason": "stop"})))

@@ -175,3 +175,17 @@ def test_the_finish_reason_of_chat_completions_counts(task, reason, streamed):
     trip.agent.model = agents.OpenAIChatCompletionsModel("m", client)
     with nullcontext() if reason == "stop" else pytest.raises(il.Unmet, match="cut off"):
         assert trip(requires=[]).result == "Now I will"
+
+
+def test_an_empty_answer_with_no_reason_does_not_finish_the_step(task):
+    def complete(_):
+        return httpx2.Response(
+            200, text='data: {"id": "1", "created": 0, "model": "m", "choices": []}\n\ndata: [DONE]\n\n'
+        )
+
+    http = httpx2.AsyncClient(transport=httpx2.MockTransport(complete))
+    client = openai.AsyncOpenAI(api_key="none", base_url="http://127.0.0.1/v1", http_client=http)
+    trip = OpenAI(task, True, [], [])
+    trip.agent.model = agents.OpenAIChatCompletionsModel("m", client)
+    with pytest.raises(il.Unmet, match="cut off"):
+        trip()

@@ -146,3 +146,8 @@ def test_a_call_that_is_skipped_for_the_final_output_has_failed(task, pay, bank,
     with pytest.raises(il.Unmet) if strategy == "early" else nullcontext():
         assert trip().result == 1
     assert bank.total() == (0 if strategy == "early" else 300)
+
+
+def test_an_empty_answer_with_no_reason_does_not_finish_the_step(task):
+    with pytest.raises(il.Unmet, match="empty"):
+        Pydantic(task, False, [], [])(model=FunctionModel(lambda *_: ModelResponse([])), output_type=str | None)

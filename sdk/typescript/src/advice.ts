@@ -13,6 +13,7 @@ export const ADVICE = {
   awaitsAnswer: "Not done: another call of this turn had yet to be answered. Read that answer, and ask for this again if it should still be done.",
   awaitsApproval: "Not done yet: another action of this turn awaits an approval. If that is given, this is done too, and its answer comes with that one's.",
   guardAhead: "Not done: another action must go first, and is still under way or awaits its approval. Ask again once that has its answer.",
+  cutOff: "Not finished: that agent was stopped before it had ended its work.",
   secondWish: "Not done: this run has already asked for something else for the same need. That stands, and is below.",
   partlyApproved: "Not done: another action of this turn has not been approved along with it. Ask again for all that is still wanted.",
   unknownApproval: "Not done: this approval is not on record, so no action that waited for it was done either. Ask again for all that is still wanted.",

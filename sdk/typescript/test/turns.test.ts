@@ -168,6 +168,19 @@ for (const { it } of suites) {
       assert.equal((await run([[delegate], "done"], delegating(tools(), [[harbour, pay], "done"], {}, streams))).result, "done");
       assert.deepEqual([hotel.calls, bank.calls], [1, 1]);
     });
+
+    it(`a ${kind} that is cut off has not done its work`, async ({ hotel, bank, tools, run }) => {
+      for (const [moves, options] of [[[[harbour]], { stopWhen: ai.isStepCount(1) }], [[[harbour], { finishReason: "length" }], {}]] as [Move[], object][]) {
+        const ended = run([[delegate, pay], "sorry"], delegating(tools(), moves, options, streams));
+        await assert.rejects(ended, { code: "unmet" });
+        assert.match(ended.model.heard(), /stopped before it had ended/);
+        await assert.rejects(run([[delegate], "done"], delegating(tools(), [...moves], options, streams)), { code: "unmet" });
+      }
+      assert.equal(bank.calls, 0);
+      const answering = { ...tools(), answer: ai.tool({ inputSchema: z.object({}) }) };
+      assert.equal((await run([[delegate, pay], "done"], delegating(answering, [[harbour], [["answer", {}]]], {}, streams))).result, "done");
+      assert.deepEqual([hotel.calls, bank.calls], [1, 1]);
+    });
   }
 
   it("a charge does not follow a sub-agent that failed to book", async ({ bank, tools, run }) => {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { isStepCount, Output, tool, type ToolSet } from "ai";
+import { hasToolCall, isStepCount, Output, type StopCondition, tool, type ToolSet } from "ai";
 import { Declined, Pending } from "intentledger";
 import { cancelAnyEffect, streamText, withContext } from "intentledger/vercel";
 import { z } from "zod";
@@ -138,12 +138,19 @@ for (const { way, it, open } of suites) {
     assert.equal(bank.calls, 0);
   });
 
-  it("a run that its limit stops finishes the step only with all that it requires", async ({ hotel, bank, run }) => {
-    const [stopWhen, requires] = [undefined, [{ kind: "lodging" }, { kind: "payment" }]];
-    await assert.rejects(run([[harbour]], { stopWhen: isStepCount(1) }), { code: "unmet", message: /stopWhen/ });
-    if (way.endsWith("Text")) await assert.rejects(run([[harbour]], { stopWhen }), { code: "unmet", message: /stopWhen/ });
-    await assert.rejects(run([[harbour]], { stopWhen: isStepCount(1) }, { requires }), { code: "unmet", missing: requires[1] });
-    assert.deepEqual([(await run([[harbour, pay]], { stopWhen: isStepCount(1) }, { requires })).paused, hotel.calls, bank.calls], [false, 1, 1]);
+  it("a run that a limit stops does not finish the step, whatever it requires", async ({ run }) => {
+    const counting = (most: number, name?: string): StopCondition<ToolSet> => ({ steps }) => steps.flatMap(({ toolCalls }) => toolCalls).filter(({ toolName }) => toolName === (name ?? toolName)).length >= most;
+    const limits = [isStepCount(1), isStepCount(2), [hasToolCall("charge"), isStepCount(2)], counting(1), counting(2, "book"), ...(way.endsWith("Text") ? [undefined] : [])];
+    for (const requires of [[], [{ kind: "lodging" }]]) {
+      for (const stopWhen of limits) await assert.rejects(run([[harbour], [harbour]], { stopWhen }, { requires }), { code: "unmet", message: /stopWhen/ });
+    }
+  });
+
+  it("a run that ends on a tool of the model's choice finishes the step with all that it requires", async ({ hotel, bank, run }) => {
+    const requires = [{ kind: "lodging" }, { kind: "payment" }];
+    await assert.rejects(run([[harbour]], { stopWhen: hasToolCall("book") }, { requires }), { code: "unmet", missing: requires[1] });
+    const stopWhen = [isStepCount(2), hasToolCall("charge")];
+    assert.deepEqual([(await run([[harbour], [pay]], { stopWhen }, { requires })).paused, hotel.calls, bank.calls], [false, 1, 1]);
   });
 
   it("a denied booking holds back its charge", async ({ hotel, bank, run }) => {

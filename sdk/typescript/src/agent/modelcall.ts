@@ -12,6 +12,8 @@ import type { Member, Turn } from "./turn.js";
 export class ModelCall implements ToolCall {
   readonly id;
   readonly life;
+  /** The runs of sub-agents whose latest message was not the end of their work. */
+  readonly unfinishedRuns = new Set<string>();
   /** What the call has obtained, and has not since cancelled or changed. */
   #effects: Claim[] = [];
   readonly #notes: string[] = [];
@@ -74,6 +76,12 @@ export class ModelCall implements ToolCall {
 
   /** For a tool that has answered. Returns what the model must hear beside that answer. */
   async answered(): Promise<string[]> {
+    if (this.unfinishedRuns.size > 0) {
+      // It has failed, as if it had thrown, though it returns half an answer.
+      const cutOff = new Error("a sub-agent was stopped before its model had ended its work: raise its limit, or end it with a tool that has no execute");
+      this.failed(cutOff);
+      return [ADVICE.cutOff, ...(await this.threw(cutOff))];
+    }
     await this.turn.end(this.member);
     for (const { token } of this.#effects) this.conversation.told.add(token);
     return [...this.#notes, ...(await this.#unfounded())];

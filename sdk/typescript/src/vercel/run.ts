@@ -4,6 +4,7 @@ import { currentToolCall } from "../agent/call.js";
 import { type AgentStep, needRequires } from "../agent/conversation.js";
 import { LedgerError } from "../errors.js";
 import type { Ledger } from "../ledger.js";
+import { endsOnItsTool, type Steps } from "./ending.js";
 import { Session } from "./session.js";
 
 export type { AgentStep };
@@ -34,6 +35,7 @@ type Eventual<T> = T | PromiseLike<T>;
 interface Outcome {
   readonly stoppedBy?: Eventual<StoppedBy | undefined>;
   readonly finalStep: Eventual<{ text: string; finishReason: FinishReason; content: readonly { type: string }[] }>;
+  readonly steps: Eventual<Steps>;
   readonly output: unknown;
 }
 
@@ -96,7 +98,7 @@ async function attempt(ledger: Ledger, step: AgentStep, signal: AbortSignal | un
 }
 
 /** Finishes the step if the run is known to have ended normally, and otherwise throws. */
-async function finish(session: Session, { task, step, requires }: AgentStep, outcome: Outcome): Promise<unknown> {
+async function finish(session: Session, { task, step }: AgentStep, outcome: Outcome): Promise<unknown> {
   const { text, finishReason, content } = await outcome.finalStep;
   const stoppedBy = await outcome.stoppedBy;
   const whole = finishReason === "stop" || (finishReason === "tool-calls" && stoppedBy !== "model");
@@ -108,8 +110,8 @@ async function finish(session: Session, { task, step, requires }: AgentStep, out
     throw new Paused();
   }
   // The default stopWhen ends a run after one message, which may have booked and not yet paid.
-  if (stoppedBy !== "model" && requires.length === 0 && !observed) {
-    throw new LedgerError("unmet", `stopWhen ended the run before the model did, so ${task}/${step} is not finished: raise its limit, or name what it must do in the step's requires`);
+  if (!observed && stoppedBy !== "model" && !(await endsOnItsTool(session.settings.stopWhen, await outcome.steps))) {
+    throw new LedgerError("unmet", `stopWhen ended the run before the model did, so ${task}/${step} is not finished: raise its limit, or give hasToolCall the tool that ends the model's work`);
   }
   return session.conversation.finish(session.settings.output ? await outputOf(outcome, observed) : text);
 }

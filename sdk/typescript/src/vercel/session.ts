@@ -11,6 +11,7 @@ import type { Ledger } from "../ledger.js";
 import { type Approvals, overhearing, overhearingTool } from "./approvals.js";
 import { withRequests } from "./asked.js";
 import { deferredCalls, type LatePart, latePartOf, tellOf } from "./deferred.js";
+import type { StopWhen } from "./ending.js";
 import { execute, modelOutput } from "./execute.js";
 import { type Parsers, WrittenInputs } from "./inputs.js";
 import { type AskedCall, memberOf } from "./members.js";
@@ -30,6 +31,7 @@ export interface Settings extends Parsers {
   toolsContext?: Record<string, unknown>;
   toolApproval?: Approvals;
   output?: unknown;
+  stopWhen?: StopWhen;
   onError?: (event: { error: unknown }) => unknown;
   onLanguageModelCallStart?: OnModelCallStart;
   experimental_onLanguageModelCallStart?: OnModelCallStart;

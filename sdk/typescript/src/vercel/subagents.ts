@@ -1,11 +1,11 @@
 // A tool may run an agent of its own with the plain AI SDK. Its turns are learnt from the SDK's telemetry hooks,
 // which run in the async context of that tool call.
-import type { Telemetry } from "ai";
+import type { StepResult, Telemetry, ToolSet } from "ai";
 import { currentToolCall } from "../agent/call.js";
 import { ModelCall } from "../agent/modelcall.js";
 import { Turn } from "../agent/turn.js";
 import { execute } from "./execute.js";
-import { memberOf, type Toolbox } from "./members.js";
+import { type AskedCall, memberOf, type Toolbox } from "./members.js";
 
 interface Subagent {
   outer: ModelCall;
@@ -20,9 +20,13 @@ function subagentOf(callId: string): Subagent | undefined {
   return started.get(currentToolCall.getStore() ?? {})?.get(callId);
 }
 
-function closeTurn({ callId }: { callId: string }): void {
+function endMessage({ callId, finishReason, toolCalls }: Pick<StepResult<ToolSet>, "callId" | "finishReason" | "toolCalls">): void {
   const agent = subagentOf(callId);
   if (!agent?.turn) return;
+  const calls = toolCalls.filter(({ providerExecuted }) => !providerExecuted);
+  const isAnswer = ({ toolName, invalid }: AskedCall) => !invalid && !agent.toolbox.tools?.[toolName]?.execute;
+  const hasEnded = calls.length === 0 ? finishReason === "stop" : calls.some(isAnswer);
+  if (!hasEnded) agent.outer.unfinishedRuns.add(callId);
   agent.outer.conversation.closeTurn(agent.turn);
   const neverRan = agent.turn.members.some(({ isProtected, state }) => isProtected && state !== "ended");
   if (neverRan) agent.outer.failed(new Error("a sub-agent's protected call was denied, or had bad arguments"));
@@ -46,7 +50,9 @@ export const subagentHooks: Telemetry = {
     agent.turn = new Turn(agent.outer.conversation, members, { blind: true });
   },
 
-  onStepEnd: closeTurn,
+  onStepStart: ({ callId }) => void subagentOf(callId)?.outer.unfinishedRuns.delete(callId),
+
+  onStepEnd: endMessage,
 
   executeTool<T>({ callId, toolCallId, execute: tool }: { callId: string; toolCallId: string; execute: () => PromiseLike<T> }) {
     const { outer, turn, toolbox = {} } = subagentOf(callId) ?? {};

@@ -61,7 +61,8 @@ def odd_ending(messages: Sequence[ModelMessage]) -> str | None:
     if last is None:
         return None
     # A provider's reason that the framework does not know shows only in the details.
-    if reason := odd_reason([last.finish_reason or (last.provider_details or {}).get("finish_reason")]):
+    given = last.finish_reason or (last.provider_details or {}).get("finish_reason")
+    if reason := odd_reason([given or (None if last.parts else "empty")]):
         return reason
     return None if last.state == "complete" else last.state
 
