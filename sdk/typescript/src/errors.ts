@@ -1,5 +1,6 @@
 import type { Account, Holder } from "./accounts.js";
 import type { Claim, Intent } from "./claim.js";
+import { sharedClass } from "./copies.js";
 
 /** Why a request failed. docs/sdk.md says what to do about a refusal. */
 export type ErrorCode =
@@ -157,6 +158,8 @@ export class EndedAtProvider extends Error {
   override readonly name = "EndedAtProvider";
 }
 
+for (const [name, Class] of Object.entries({ LedgerError, Declined, Throttled, EndedAtProvider })) sharedClass(name, Class);
+
 /** The names of the errors by which LangGraph and Temporal pause, hand over or cancel. */
 const CONTROL_FLOW = ["GraphInterrupt", "NodeInterrupt", "ParentCommand", "CancelledFailure", "CompleteAsyncError"];
 
@@ -175,7 +178,8 @@ export function hasAdvice(error: unknown): boolean {
 
 /** Whether a failure is about the call, so that a model may mend it. All others end its run. */
 export function isForTheModel(error: unknown): error is LedgerError {
-  return hasAdvice(error) || isCode(error, "invalid", "not_found");
+  // A model may make up a token. A provider, a budget or an account that is not set is for a person to open.
+  return hasAdvice(error) || isCode(error, "invalid") || (isCode(error, "not_found") && error.message.startsWith("token "));
 }
 
 export function invalid(message: string, cause?: unknown): LedgerError {

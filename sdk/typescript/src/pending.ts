@@ -1,3 +1,5 @@
+import { sharedClass } from "./copies.js";
+
 class Wrapped<Receipt> {
   /** Private, so that no other object with a `receipt` has this type. */
   readonly #receipt: Receipt;
@@ -16,6 +18,8 @@ export class Pending<Receipt> extends Wrapped<Receipt> {}
 
 /** What a check gives to say that a pending effect is now final. A bare receipt leaves it pending. */
 export class Confirmed<Receipt> extends Wrapped<Receipt> {}
+
+for (const [name, Class] of Object.entries({ Wrapped, Pending, Confirmed })) sharedClass(name, Class);
 
 /** A provider's answer to a call that it took. */
 export type Accepted<Receipt> = Receipt | Pending<Receipt> | Confirmed<Receipt>;

@@ -1,6 +1,7 @@
 import type { RequestOf } from "./bridge.js";
 import type { Claim } from "./claim.js";
 import { type Codec, encode } from "./codec.js";
+import { shared } from "./copies.js";
 import { invalid } from "./errors.js";
 import * as v1 from "./gen/intentledger/v1/ledger_pb.js";
 import { count, flag, integer, millis, oneOf, text } from "./inputs.js";
@@ -50,10 +51,10 @@ const KINDS = ["idempotent", "fencing"] as const;
 export type ProviderKind = (typeof KINDS)[number];
 
 /** The ready checks, with their provider's kind if it needs the token. */
-export const kindsOfChecks = new WeakMap<object, ProviderKind | undefined>();
+export const kindsOfChecks = shared("kindsOfChecks", new WeakMap<object, ProviderKind | undefined>());
 
 /** The checks that ask a person, since their provider cannot be asked. */
-export const opaqueChecks = new WeakSet<object>();
+export const opaqueChecks = shared("opaqueChecks", new WeakSet<object>());
 
 /** A provider that only `needsToken` is treated as the stricter kind. */
 export function kindOf({ kind, check, needsToken }: AnyProvider): ProviderKind | undefined {

@@ -12,15 +12,19 @@ const USAGE = `Usage: intentledger-serve [--set] FILE...
 Runs the checks and cancellations of the providers that each file exports, until it is stopped.
 It connects to $INTENTLEDGER_ADDR. --set first sets the providers, which takes an operator's key.`;
 
+/** A provider with no function is known by one of these. A name alone could be any object's. */
+const SETTINGS: (keyof AnyProvider)[] = ["ifUnknown", "ifLeftOut", "nothingToUndo", "needsToken", "lateCallBoundMs"];
+
 function isProvider(value: unknown): value is AnyProvider {
-  const { name, check, checkBatch, cancel } = (value ?? {}) as Partial<AnyProvider>;
-  return typeof value === "object" && typeof name === "string" && [check, checkBatch, cancel].some((chore) => typeof chore === "function");
+  if (typeof value !== "object" || value === null) return false;
+  const { name, check, checkBatch, cancel } = value as Partial<AnyProvider>;
+  return typeof name === "string" && ([check, checkBatch, cancel].some((chore) => typeof chore === "function") || SETTINGS.some((setting) => setting in value));
 }
 
 async function providersIn(file: string): Promise<AnyProvider[]> {
   const exported = (await import(pathToFileURL(resolve(file)).href)) as Record<string, unknown>;
   const providers = Object.values(exported).flat().filter(isProvider);
-  if (providers.length === 0) throw new Error(`${file} exports no provider with a check or a cancel`);
+  if (providers.length === 0) throw new Error(`${file} exports no provider with a check, a cancel or a setting such as ifUnknown`);
   return providers;
 }
 
