@@ -38,7 +38,8 @@ func (a *Attempt) refuseSecondCall(e *Effect, answer *v1.ClaimResponse) error {
 		a.tokens.firstCalls[token] = firstCall{asked, answer.Differs}
 	case first.asked != asked && (first.differs || answer.Differs):
 		return refusef(v1.Reason_REASON_DIFFERS, []*Claim{answer.Claim},
-			"DIFFERS: %s has answered another call of this attempt, so this one was not sent; give each call its own subject", describeClaim(answer.Claim))
+			"DIFFERS: %s has answered another call of this attempt, so this one was not sent. "+
+				"If both calls mean one effect, Keep it, or set Step.ByModel for a model's calls. Only a second effect needs its own subject", describeClaim(answer.Claim))
 	}
 	return nil
 }

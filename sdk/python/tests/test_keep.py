@@ -123,3 +123,15 @@ def test_a_resumed_graph_drops_no_call_after_one_that_it_made_before_its_pause(l
     (question,) = run_graph(ledger, graph, {"messages": []}, config, **step).interrupts
     with pytest.raises(il.Differs, match="its own subject"):
         run_graph(ledger, graph, Command(resume={question.id: True}), config, **step)
+
+
+def test_a_second_call_that_means_the_same_effect_is_told_how_to_finish_with_one(ledger, hotel, task, send):
+    def work(attempt):
+        send(attempt, "disk is full")
+        with pytest.raises(il.Differs, match=r"one effect, keep it with attempt\.keep") as second:
+            send(attempt, "no room on the disk")
+        assert "subject" not in second.value.advice
+        attempt.keep(second.value.claims[0].token)
+        return "filed"
+
+    assert (ledger.run(task, "notify", work), hotel.standing()) == ("filed", ["disk is full"])

@@ -55,7 +55,7 @@ for (const [first, second] of [["keep", "keep"], ["refuse", "keep"], ["keep_or_s
     await ledger.run({ ...step, allowUndone: true }, async (attempt) => {
       const welcome = { ...stay, request: "welcome", ifDiffers: first };
       await attempt.perform(welcome);
-      await assert.rejects(attempt.perform({ ...stay, request: "invoice", ifDiffers: second }), { code: "differs", message: /its own subject/ });
+      await assert.rejects(attempt.perform({ ...stay, request: "invoice", ifDiffers: second }), { code: "differs", message: /one effect, keep it.*its own subject/ });
       assert.equal((await attempt.perform(welcome)).existed, true);
     });
     assert.equal(hotel.calls, 1);

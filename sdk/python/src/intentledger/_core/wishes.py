@@ -8,7 +8,11 @@ from .._model import Claim
 from ..errors import Differs, words
 from .effect import Effect
 
-_TAKEN = "Not done: another call of this attempt already has the effect below. A second one needs its own subject."
+_TAKEN = "Not done: this run has already asked for something else for the same need. That stands, and is below."
+_CURES = (
+    "If both calls mean one effect, keep it with attempt.keep, or make a model's calls through converse. "
+    "Only a second effect needs its own subject"
+)
 
 
 class _Answered(NamedTuple):
@@ -41,5 +45,5 @@ class Wishes:
         if r.by_model or first.call == call or not (first.differs or answer.differs):
             return None
         held = Claim(answer.claim)
-        why = f"DIFFERS: {held.token} has answered another call of this attempt; give this call its own subject"
+        why = f"DIFFERS: {held.token} has answered another call of this attempt, so this one was not sent. {_CURES}"
         return Differs(why, [held], words(_TAKEN, [held]))
