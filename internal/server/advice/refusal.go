@@ -22,6 +22,9 @@ var headlines = map[v1.Reason]string{
 	v1.Reason_REASON_STALE:      "Not done: what is below has changed since you last looked. Check that your plan still fits, then ask again.",
 }
 
+// None is given as a refusal's advice by a rule that has found a mistake in the program. No model can mend that, so Complete leaves the advice empty.
+const None = "-"
+
 // Complete adds the advice to an error that is a refusal, and summaries to its first claims. The advice
 // stays empty if the refusal is not a model's to handle, as when the attempt is fenced.
 func Complete(failure *v1.Error, mayPass bool) {
@@ -31,7 +34,8 @@ func Complete(failure *v1.Error, mayPass bool) {
 	}
 	r.MayPass = r.MayPass || mayPass
 	headline := cmp.Or(r.Advice, headlineOf(r, failure.Message)) // The rule may have given its own.
-	if headline == "" {
+	if headline == "" || headline == None {
+		r.Advice = ""
 		return
 	}
 	text := appendSummaries(append(make([]byte, 0, 2*usualBytes), headline...), bullet, r.Claims)

@@ -96,6 +96,8 @@ class Refused(LedgerError):
     _advice = "Not done."
     may_pass = False
     """The same request may succeed later, with no help from its caller."""
+    _is_for_the_model = True
+    """False if the ledger gave no advice, as for a mistake in the program."""
 
     def __init__(self, message: str, claims: Sequence[Claim] = (), advice: str = "") -> None:
         super().__init__(message)

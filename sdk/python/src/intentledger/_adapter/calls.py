@@ -17,8 +17,11 @@ from .arguments import Schemas, with_arguments
 
 
 def is_for_the_model(error: BaseException | None) -> bool:
-    """A model cannot mend being fenced, losing the cluster, or meeting a later request. Those end the run."""
-    return isinstance(error, Refused | Invalid | NotFound) and not isinstance(error, Undone | Busy)
+    """A model cannot mend being fenced, a lost cluster, a later request, or its own program. Those end the run."""
+    if isinstance(error, Refused):
+        return error._is_for_the_model and not isinstance(error, Undone | Busy)
+    # A model may make up a token. A provider, a budget or an account that is not set is for a person to open.
+    return isinstance(error, Invalid) or (isinstance(error, NotFound) and str(error).startswith("token "))
 
 
 @contextmanager
