@@ -190,7 +190,7 @@ test("a yes gets the arguments as they were parsed", async () => {
   const got: unknown[] = [];
   const tools = { write: ledger.protect({ provider: hotel, intent: { kind: "email" }, request: () => "a letter", call: (args: object, grant) => (got.push(args), hotel.book(grant)) }) };
   const askAbout = (args: object) => run((talk) => talk.pause([{ id: "1", name: "write", args }]), { tools });
-  await assert.rejects(askAbout({ at: new (class Place {})() }), { code: "invalid", message: /cannot be stored for a yes/ });
+  await assert.rejects(askAbout({ at: new (class Place { name = "the Inn"; })() }), { code: "invalid", message: /cannot be stored for a yes/ });
   const args = { day: new Date("2030-05-03"), cents: 7n };
   await run(briefing, { tools, approved: JSON.parse(JSON.stringify((await askAbout(args)).question)) as Question });
   assert.deepEqual(got, [args]);
