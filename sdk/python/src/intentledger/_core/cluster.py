@@ -90,6 +90,8 @@ def _refused(message: str, details: pb.Refusal) -> errors.Refused:
     kind = errors.Unmet if details.missing else errors.NotPerformed if details.declined else _REFUSALS[details.reason]
     refusal = kind(message, [Claim(c) for c in details.claims], details.advice)
     refusal.standing, refusal.may_pass = [Claim(c) for c in details.standing], details.may_pass
+    if not details.advice:
+        refusal._is_for_the_model, refusal.advice = False, f"Not done: {message}"
     if details.cancelled is not None:
         refusal.cancelled = [Claim(details.cancelled)]
     if isinstance(refusal, errors.Undone):
