@@ -16,10 +16,14 @@ import (
 // The task's other records are deleted in the same write, and then erased from the files.
 type tombstone struct {
 	shrunkAtMs int64
+	// From level 8: the Unix time of its earliest entry, if that was recorded afterwards and is from before the task began. Or 0.
+	datedFromMs uint64
 	// The store may still have dead records. This differs between replicas. Only format 1, which
 	// deleted them some at a time, stored it as true.
 	leftovers bool
 }
+
+const datedFromTag = 0xea
 
 // codeTombstone handles the part of the record that is the same on every replica. The tag
 // comes before it, and leftovers, as a bool, after it.
@@ -30,6 +34,7 @@ func (t archivist) codeTombstone(c *codec) {
 	c.Uint(&t.lastEffect)
 	t.closure.code(c)
 	t.codeSkippedFences(c)
+	history.Optional(c, datedFromTag, &t.tomb.datedFromMs)
 	t.codePositions(c)
 }
 
@@ -49,12 +54,41 @@ func (t *taskState) shrinksAtMs() int64 {
 	return max(t.bornMs+cl.changedMs+int64(cl.retentionMs), 1)
 }
 
+// mostEffectsDated bounds what an erasure reads. A task with more may have had entries of any earlier time.
+const mostEffectsDated = 1000
+
+// datedFromMs is for the tombstone that the task is about to become, or has been given.
+func (x *call) datedFromMs() uint64 {
+	switch {
+	case x.tomb != nil:
+		return x.tomb.datedFromMs
+	case x.env.Level < wire.EvidenceLevel:
+		return 0
+	case x.lastEffect > mostEffectsDated:
+		return 1
+	}
+	earliest := x.bornMs
+	for _, at := range x.effectsAfter(0, mostEffectsDated) {
+		var commit fact
+		x.read(at, &commit)
+		if commit.status.origin != 0 { // Only an import can be older than its task.
+			d := x.claimAt(commit.claim).details()
+			earliest = min(earliest, cmp.Or(d.madeAtMs, earliest), cmp.Or(d.undoneAtMs, earliest))
+		}
+	}
+	if earliest == x.bornMs {
+		return 0
+	}
+	return uint64(earliest)
+}
+
 func (x *call) shrink() {
+	datedFromMs := x.datedFromMs()
 	x.closure.note = ""
 	x.history, x.task.shortcut, x.id = history.Buffer{}, nil, 0
 	*x.folded = folded{
 		wakefulness: x.wakefulness,
-		tomb:        &tombstone{shrunkAtMs: x.unixMs, leftovers: true},
+		tomb:        &tombstone{shrunkAtMs: x.unixMs, datedFromMs: datedFromMs, leftovers: true},
 		totals: totals{
 			bornMs: x.bornMs, lastFence: x.lastFence, skippedFences: x.skippedFences,
 			lastEffect: x.lastEffect, closure: x.closure, positions: x.positions,
@@ -140,7 +174,7 @@ func (t *Task) PutOff(served *wire.SeenTime, units ...*v1.KindUnit) (listedMs, l
 	return listedMs, max(listedMs-sinceMs-clock.PassedMs(served, sinceMs), 0)
 }
 
-// Lifetime is for a tombstone. It returns the Unix times of the task's first and last facts, and of its erasure.
+// Lifetime is for a tombstone. It returns the Unix times of the task's first entry or fact, of its last fact, and of its erasure.
 func (t *Task) Lifetime() (firstMs, lastMs, erasedMs int64) {
-	return t.bornMs, t.bornMs + t.closure.changedMs, t.tomb.shrunkAtMs
+	return cmp.Or(int64(t.tomb.datedFromMs), t.bornMs), t.bornMs + t.closure.changedMs, t.tomb.shrunkAtMs
 }

@@ -298,3 +298,22 @@ func TestACallThatIsRecordedLaterCountsWhenItWasMade(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErasedTaskIsMissedInThePeriodOfACallThatItRecordedLater(t *testing.T) {
+	const madeMs, nowMs = 7e11, 1e12
+	l := new(leader)
+	task := ledger.New(&ledger.Env{Store: l, Level: wire.EvidenceLevel}, trip(0))
+	review := func(atMs int64, r *wire.Review) { task.Apply(wire.ForReview(namespace, r), atMs, true) }
+	review(nowMs, &wire.Review{Kind: &wire.Review_Import{Import: &v1.ImportRequest{
+		Task: trip(0).Name, Step: "hotel", Provider: "hotels", Intent: &v1.Intent{Kind: "lodging"}, Amount: 300, MadeAtMs: madeMs,
+	}}})
+	review(nowMs, &wire.Review{Kind: &wire.Review_Close{Close: &v1.CloseTaskRequest{Task: trip(0).Name, RetentionMs: 1}}})
+	review(nowMs+1000, &wire.Review{Kind: &wire.Review_Upkeep{Upkeep: trip(0).Name}})
+	task.Save(l)
+	for from, want := range map[int64]uint64{madeMs - 1: 0, madeMs: 1} {
+		page := &wire.SurveyPage{Place: &wire.FeedPlace{Replay: &wire.ReplayPlace{}}}
+		if AddUpTasks(l, nil, namespace, &v1.ListSpendingRequest{FromMs: from, ToMs: from + 1}, 0, page); page.ErasedTasks != want || !task.Shrunk() {
+			t.Errorf("the period from %d misses %d erased tasks", from, page.ErasedTasks)
+		}
+	}
+}
