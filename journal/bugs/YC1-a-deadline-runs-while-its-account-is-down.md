@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-A model tester killed two nodes of five for 20 s. 4 trips of 24, whose own partitions served and whose cards' did not, were refused each try until their deadlines cancelled their rooms.
+A model tester killed two nodes of five for 20 s. 4 trips of 24, whose own partitions served and whose cards' did not, were refused each try until their deadlines cancelled their rooms. Another found the same with a held partition, and with a recount (YO2).
 
 **Cause.** Time served is counted for the task's partition alone, and such a refusal left no trace.
 

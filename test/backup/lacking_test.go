@@ -71,3 +71,15 @@ func answers(node *localcluster.Node) bool {
 	response, err := http.Get("http://" + node.Addr + "/metrics") //nolint:noctx // It is on loopback.
 	return err == nil && response.Body.Close() == nil
 }
+
+func TestASalvageRemembersThatItsClustersBackupLackedOlderTasks(t *testing.T) {
+	t.Parallel()
+	first, dir, lacking := newSite(t, oneNode), t.TempDir(), t.TempDir()
+	first.mustBook("trip", 10)
+	first.backUp(dir)
+	restore(t, dir, oneNode, "--replicas", "1").backUp(lacking)
+	held := restore(t, lacking, oneNode, "--replicas", "1")
+	held.onAll((*localcluster.Node).Terminate)
+	_, done := salvage(t, held.Nodes[0].Data)
+	done.want(0, "may lack tasks of any age")
+}

@@ -64,3 +64,40 @@ func TestEveryHeldPartitionKnowsOfTheLinesThatAreLeft(t *testing.T) {
 	must(t, down.Kill())
 	s.start("release-hold", "--accept-data-loss", "--timeout", "1m", "--stopped", down.Name).want(1, "lacks 1 lines", "--accept-unplaced")
 }
+
+// Each of three nodes has one partition's only replica. All three disks are put back, and one node returns late.
+func TestABackupHoldsEachPartitionThatLostWritesWhicheverIsDown(t *testing.T) {
+	t.Parallel()
+	s, dir := newSite(t, localcluster.Options{Nodes: 3, Partitions: 3, Replicas: 1}), t.TempDir()
+	s.awaitWhole()
+	status := read(t, s.api.Admin.Status, &v1.StatusRequest{})
+	keeper := status.Nodes[slices.IndexFunc(status.Nodes, func(n *v1.NodeStatus) bool { return n.Member.Id == status.Directory.Leader })].Member.Name
+	late := s.Nodes[1+slices.IndexFunc(s.Nodes[1:], func(n *localcluster.Node) bool { return n.Name != keeper })]
+	s.onAll((*localcluster.Node).Terminate)
+	copies := map[*localcluster.Node]string{}
+	for _, node := range s.Nodes {
+		copies[node] = asSnapshot(t, copyOf(t, node.Data))
+	}
+	s.onAll((*localcluster.Node).Start)
+	s.awaitWhole()
+	s.bookEach(names("trip", 60), "hotel", 10)
+	s.backUp(dir)
+	for _, node := range s.Nodes {
+		s.rebootOn(node, copies[node])
+	}
+	s.awaitWhole()
+	must(t, late.Terminate())
+
+	wantHeld := func(down int) {
+		t.Helper()
+		if holds := read(t, s.api.Admin.ReleaseHold, &v1.ReleaseHoldRequest{SkipDown: down > 0}); len(holds.Partitions) != 3-down {
+			t.Errorf("with %d partitions down, the holds are %v", down, holds)
+		}
+	}
+	s.start("backup", "--to", dir, "--timeout", "5s").want(1, "has lost writes", "could not")
+	wantHeld(1)
+	must(t, late.Start())
+	s.awaitWhole()
+	s.start("backup", "--to", dir).want(1, "It is now held")
+	wantHeld(0)
+}

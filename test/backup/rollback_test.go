@@ -39,14 +39,18 @@ func (s *site) putBack(copied string) {
 // putBackUnnoticed starts the only node on a cold copy, as after a block snapshot and a reboot. Nothing holds its ledger,
 // and it takes the next term, as it did just after the copy was made. So both histories have the same terms.
 func (s *site) putBackUnnoticed(copied string) {
-	// A snapshot keeps the files' birth times. A copy cannot, so it must lose the note of them.
-	notes, err := filepath.Glob(filepath.Join(copied, "intentledger-born-*"))
-	must(s.t, err)
-	for _, note := range notes {
-		must(s.t, os.Remove(note))
-	}
-	s.rebootOn(s.Nodes[0], copied)
+	s.rebootOn(s.Nodes[0], asSnapshot(s.t, copied))
 	must(s.t, s.WaitServing(s.t.Context()))
+}
+
+// A snapshot keeps the files' birth times. A copy cannot, so it must lose the note of them.
+func asSnapshot(t *testing.T, copied string) string {
+	notes, err := filepath.Glob(filepath.Join(copied, "intentledger-born-*"))
+	must(t, err)
+	for _, note := range notes {
+		must(t, os.Remove(note))
+	}
+	return copied
 }
 
 // rebootOn takes a copy of the node's folder, or "" for the folder itself.

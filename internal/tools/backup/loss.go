@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -28,7 +30,7 @@ func (c *copier) reportLoss(ctx context.Context, loss error, generation uint64) 
 	held := "It has had a hold for that loss."
 	switch known, err := c.holdAll(ctx, loss, generation); {
 	case err != nil:
-		held = fmt.Sprintf("It could not be held (%v), so stop the agents, and start the nodes with --restored.", err)
+		held = fmt.Sprintf("It could not all be held (%v), so stop the agents, and start the nodes with --restored.", err)
 	case !known:
 		held = "It is now held: reconcile with the providers, and run intentledger release-hold."
 	}
@@ -36,31 +38,55 @@ func (c *copier) reportLoss(ctx context.Context, loss error, generation uint64) 
 		"Keep that folder, since it may be their only record, and back up to a new one. The cause: %w", c.folder.store, held, loss)
 }
 
-// holdAll holds every partition, since they share their disks and the backup has compared only some.
-// The one that showed the loss comes last, so that a run which is cut short is taken up again.
+// holdAll holds every partition that answers, since they share their disks and the backup may have seen only some of the loss.
 func (c *copier) holdAll(ctx context.Context, loss error, generation uint64) (known bool, err error) {
+	if isNew, err := c.findNewLoss(ctx, loss, generation); !isNew {
+		return err == nil, err
+	}
+	var holding errgroup.Group
+	for _, p := range c.folder.Manifest().Partitions {
+		holding.Go(func() error {
+			_, err := c.report(ctx, p, false)
+			return err
+		})
+	}
+	return false, holding.Wait()
+}
+
+// findNewLoss looks for a partition that has lost writes and has had no hold since. One that has had its hold speaks for no other,
+// which may have been down then. It returns an error only if it has found none, and some partition did not answer.
+func (c *copier) findNewLoss(ctx context.Context, loss error, generation uint64) (found bool, err error) {
 	m := c.folder.Manifest()
-	found, inPartition := errors.AsType[lossIn](loss)
-	if !inPartition && generation > m.CatalogVersion {
-		return true, nil // The directory has had a recovery since.
-	}
-	if known, err = c.report(ctx, m.Partitions[found.at], true); known || err != nil {
-		return known, err
-	}
-	var others errgroup.Group
+	shown, inPartition := errors.AsType[lossIn](loss)
+	inDirectory := !inPartition && generation <= m.CatalogVersion // Otherwise the directory has had a recovery since.
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var isNew atomic.Bool
+	var asking errgroup.Group
 	for i, p := range m.Partitions {
-		if i != found.at {
-			others.Go(func() error {
-				_, err := c.report(ctx, p, false)
+		asking.Go(func() error {
+			if known, err := c.report(ctx, p, true); known || err != nil {
 				return err
-			})
-		}
+			}
+			if !inDirectory && (!inPartition || i != shown.at) {
+				// One page shows whether the log goes on from the backup's copy.
+				err := c.readLog(ctx, &p, func([]change) error { return errFinished })
+				if errors.Is(err, errFinished) || errors.Is(err, errNeedsScan) {
+					return nil
+				}
+				if connect.CodeOf(err) != connect.CodeDataLoss {
+					return err
+				}
+			}
+			isNew.Store(true)
+			stop()
+			return nil
+		})
 	}
-	if err := others.Wait(); err != nil {
+	if err := asking.Wait(); !isNew.Load() {
 		return false, err
 	}
-	_, err = c.report(ctx, m.Partitions[found.at], false)
-	return false, err
+	return true, nil
 }
 
 func (c *copier) report(ctx context.Context, p Partition, onlyAsk bool) (known bool, err error) {

@@ -94,7 +94,15 @@ func (n *number) UnmarshalText(text []byte) error {
 }
 
 // Name tells this backup from all others, and from itself at another time.
-func (m Manifest) Name() string { return m.Cluster + "@" + m.Time.Format(time.RFC3339Nano) }
+// A restored cluster keeps it, and so a salvage of that cluster knows what the backup may have lacked.
+func (m Manifest) Name() string {
+	if m.MayLackOlder {
+		m.Cluster += lacksOlderMark
+	}
+	return m.Cluster + "@" + m.Time.Format(time.RFC3339Nano)
+}
+
+const lacksOlderMark = "-may-lack-older"
 
 // Size is that of the files of facts.
 func (m Manifest) Size() int64 { return sizeOf(m.Files) }

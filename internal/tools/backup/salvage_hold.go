@@ -2,6 +2,7 @@ package backup
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -56,7 +57,7 @@ func lackOf(dir *directory.Map, partition uint32, hold *wire.Hold) (since time.T
 		return since, "it is of a restored cluster, and nothing shows that the restore had finished"
 	case state != v1.HoldState_HOLD_STATE_HELD:
 		return since, ""
-	case len(hold.Causes) > 0, dir.Origin.GetArrival().GetMayLackOlder():
+	case len(hold.Causes) > 0, dir.Origin.GetArrival().GetMayLackOlder(), strings.Contains(dir.RestoredFrom, lacksOlderMark):
 	case dir.Origin.GetArrival().GetWholeBeforeMs() != 0:
 		return time.UnixMilli(dir.Origin.Arrival.WholeBeforeMs), ""
 	case restored:

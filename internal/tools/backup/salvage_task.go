@@ -28,6 +28,7 @@ type joinedTask struct {
 	key     ledger.Key
 	history []byte // Or its tombstone.
 	flaw    string
+	rival   []byte // Another history, once a piece has disagreed. See salvage_rivals.go.
 	// dropped is how many bytes before history are no longer in memory. eachPiece reads those from the files again.
 	dropped int
 	files   []File
@@ -41,6 +42,8 @@ const flawGap, flawConflict, flawSenseless = "part of its history is lost", "its
 func (t *joinedTask) add(piece facts.Change) {
 	at := int(piece.Offset) - t.dropped
 	switch {
+	case t.rival != nil:
+		t.extendOneCopy(piece)
 	case t.flaw != "" || taskstore.IsTombstone(t.history):
 	case taskstore.IsTombstone(piece.Facts):
 		t.history = piece.Facts
@@ -49,7 +52,9 @@ func (t *joinedTask) add(piece facts.Change) {
 	default:
 		shared := min(len(t.history)-at, len(piece.Facts))
 		if !bytes.Equal(t.history[at:at+shared], piece.Facts[:shared]) {
-			t.history, t.flaw = t.history[:at], flawConflict
+			if t.flaw = flawConflict; t.dropped == 0 {
+				t.rival = slices.Concat(t.history[:at], piece.Facts)
+			}
 			return
 		}
 		t.history = append(t.history, piece.Facts[shared:]...)
@@ -95,6 +100,7 @@ func (s *salvager) joinTasks(files []File, tasks Range, visit func(*joinedTask) 
 		for ; err == nil && keyOf(piece.Change) == task.key; piece, err = r.pop() {
 			task.add(piece.Change)
 		}
+		task.keepBetterCopy()
 		if task.flaw == "" && !taskstore.IsTombstone(task.history) && s.reached[task.key] > task.end() {
 			task.flaw = flawGap
 		}

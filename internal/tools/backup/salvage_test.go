@@ -65,3 +65,54 @@ func TestATaskIsWholeIfEachByteHasACopyAndIsClosedIfNot(t *testing.T) {
 		t.Errorf("the tasks that were whole, and not: %v", outcomes)
 	}
 }
+
+// A partition lost a trip's flight, and its hold then fenced the attempt. The backup has the flight.
+func TestOfTwoCopiesThatDisagreeTheOneWithMoreEffectsIsKept(t *testing.T) {
+	key := ledger.Key{Namespace: "n", Name: "trip"}
+	historyWith := func(kinds ...string) (pieces []facts.Change) {
+		task := ledger.New(&ledger.Env{Level: release.Level}, key)
+		apply := func(request any) *v1.Result {
+			from := task.End()
+			result := task.Apply(wire.ForOp(key.Namespace, wire.OpOf(request)), 1, true).Result
+			if result.GetError() != nil {
+				t.Fatal(result)
+			}
+			pieces = append(pieces, facts.Change{Namespace: key.Namespace, Task: key.Name, Offset: from, Facts: task.Export(from)})
+			return result
+		}
+		attempt := apply(&v1.BeginRequest{Task: key.Name, Step: "book", AttemptId: "a", LeaseMs: 1000}).GetBegin().Attempt
+		for _, kind := range kinds {
+			token := apply(&v1.ClaimRequest{Attempt: attempt, ClaimId: kind, Provider: "p", Intent: &v1.Intent{Kind: kind}}).GetClaim().Claim.Token
+			apply(&v1.CommitRequest{Attempt: attempt, Token: token})
+		}
+		apply(&v1.ReleaseRequest{Attempt: attempt})
+		return pieces
+	}
+	whole := func(pieces []facts.Change) []facts.Change {
+		for _, piece := range pieces[1:] {
+			pieces[0].Facts = append(pieces[0].Facts, piece.Facts...)
+		}
+		return pieces[:1]
+	}
+	for name, copies := range map[string][][]facts.Change{
+		"the held one first": {whole(historyWith("room")), whole(historyWith("room", "flight"))},
+		"the backup first":   {whole(historyWith("room", "flight")), whole(historyWith("room"))},
+		"in pieces":          {historyWith("room"), historyWith("room", "flight")},
+	} {
+		s := &salvager{ctx: t.Context(), progress: &Progress{}, scratch: newFolder(t), directory: &wire.Directory{Level: release.Level}}
+		pieces, to := pieceBuffer{to: s.scratch}, newFolder(t)
+		for _, one := range copies {
+			for _, piece := range one {
+				must(t, pieces.add(piece))
+			}
+			must(t, pieces.spill())
+		}
+		files, err := s.writeTasks(to, allTasks, pieces.files)
+		must(t, err)
+		saved := ledger.New(&ledger.Env{}, key)
+		must(t, to.eachIn(files, allTasks, func(c change) error { return saved.Follow(c.Offset, c.Facts) }))
+		if effects := saved.Describe().Effects; effects != 2 || !saved.Closed() {
+			t.Errorf("%s: it saved %d effects, and closed %v", name, effects, s.result.Closed)
+		}
+	}
+}
