@@ -319,7 +319,7 @@ type StatusResponse struct {
 	Nodes        []*NodeStatus          `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`      // Before Init: the nodes met so far.
 	Partitions   []*PartitionStatus     `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Directory    *PartitionStatus       `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
-	Providers    []*ProviderStatus      `protobuf:"bytes,6,rep,name=providers,proto3" json:"providers,omitempty"` // Those with chores.
+	Providers    []*ProviderStatus      `protobuf:"bytes,6,rep,name=providers,proto3" json:"providers,omitempty"` // Those with chores or an outage.
 	Warnings     []string               `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	Level        uint32                 `protobuf:"varint,8,opt,name=level,proto3" json:"level,omitempty"` // The cluster's. It rises once every member knows a higher one.
 	Held         bool                   `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`   // Some partition is held, or is being restored.
@@ -881,7 +881,8 @@ type ProviderStatus struct {
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Queued        uint64                 `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"` // Chores that are due.
 	BatchesOut    uint64                 `protobuf:"varint,4,opt,name=batches_out,json=batchesOut,proto3" json:"batches_out,omitempty"`
-	Limit         uint64                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"` // Most batches out at once, at present.
+	Limit         uint64                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`                       // Most batches out at once, at present.
+	OutageMs      uint64                 `protobuf:"varint,6,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"` // How long its new claims have been held back or refused as PROVIDER_DOWN, in any partition. 0 if they are not.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +948,13 @@ func (x *ProviderStatus) GetBatchesOut() uint64 {
 func (x *ProviderStatus) GetLimit() uint64 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *ProviderStatus) GetOutageMs() uint64 {
+	if x != nil {
+		return x.OutageMs
 	}
 	return 0
 }
@@ -2176,14 +2184,15 @@ const file_intentledger_v1_admin_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12\x1b\n" +
 	"\twaits_for\x18\x06 \x01(\tR\bwaitsFor\x12#\n" +
-	"\rlive_attempts\x18\a \x01(\x04R\fliveAttempts\"\x91\x01\n" +
+	"\rlive_attempts\x18\a \x01(\x04R\fliveAttempts\"\xae\x01\n" +
 	"\x0eProviderStatus\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06queued\x18\x03 \x01(\x04R\x06queued\x12\x1f\n" +
 	"\vbatches_out\x18\x04 \x01(\x04R\n" +
 	"batchesOut\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\x04R\x05limit\"L\n" +
+	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1b\n" +
+	"\toutage_ms\x18\x06 \x01(\x04R\boutageMs\"L\n" +
 	"\fVouchRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12(\n" +
 	"\x10accept_data_loss\x18\x02 \x01(\bR\x0eacceptDataLoss\"%\n" +

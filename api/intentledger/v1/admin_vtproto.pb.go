@@ -291,6 +291,7 @@ func (m *ProviderStatus) CloneVT() *ProviderStatus {
 	r.Queued = m.Queued
 	r.BatchesOut = m.BatchesOut
 	r.Limit = m.Limit
+	r.OutageMs = m.OutageMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1185,6 +1186,9 @@ func (this *ProviderStatus) EqualVT(that *ProviderStatus) bool {
 		return false
 	}
 	if this.Limit != that.Limit {
+		return false
+	}
+	if this.OutageMs != that.OutageMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2535,6 +2539,11 @@ func (m *ProviderStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutageMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
@@ -4022,6 +4031,9 @@ func (m *ProviderStatus) SizeVT() (n int) {
 	}
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
+	}
+	if m.OutageMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6471,6 +6483,25 @@ func (m *ProviderStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Limit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11102,6 +11133,25 @@ func (m *ProviderStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Limit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -39,6 +39,7 @@ const (
 	EventKind_EVENT_KIND_CLOSED      EventKind = 8
 	EventKind_EVENT_KIND_RELATED     EventKind = 9
 	EventKind_EVENT_KIND_REFUSED     EventKind = 10 // A retry was refused a call over its own step's work, such as claim. Only its first refusal is recorded.
+	EventKind_EVENT_KIND_PREVENTED   EventKind = 11 // A call was not sent, since another attempt's effect stands in its place. Only with with_prevented.
 	EventKind_EVENT_KIND_TURN        EventKind = 70 // A turn was opened, paused or resumed, or one of its calls failed or was rejected. key is its id.
 )
 
@@ -56,6 +57,7 @@ var (
 		8:  "EVENT_KIND_CLOSED",
 		9:  "EVENT_KIND_RELATED",
 		10: "EVENT_KIND_REFUSED",
+		11: "EVENT_KIND_PREVENTED",
 		70: "EVENT_KIND_TURN",
 	}
 	EventKind_value = map[string]int32{
@@ -70,6 +72,7 @@ var (
 		"EVENT_KIND_CLOSED":      8,
 		"EVENT_KIND_RELATED":     9,
 		"EVENT_KIND_REFUSED":     10,
+		"EVENT_KIND_PREVENTED":   11,
 		"EVENT_KIND_TURN":        70,
 	}
 )
@@ -436,6 +439,7 @@ type GetHistoryRequest struct {
 	Cursor        uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"` // Default 200, at most 1,000.
 	NewestFirst   bool   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	WithPrevented bool   `protobuf:"varint,5,opt,name=with_prevented,json=withPrevented,proto3" json:"with_prevented,omitempty"` // Also the events of the kind PREVENTED.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +498,13 @@ func (x *GetHistoryRequest) GetLimit() uint32 {
 func (x *GetHistoryRequest) GetNewestFirst() bool {
 	if x != nil {
 		return x.NewestFirst
+	}
+	return false
+}
+
+func (x *GetHistoryRequest) GetWithPrevented() bool {
+	if x != nil {
+		return x.WithPrevented
 	}
 	return false
 }
@@ -2341,12 +2352,13 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\rlive_attempts\x18\x03 \x01(\x04R\fliveAttempts\x12\x16\n" +
 	"\x06claims\x18\x04 \x01(\x04R\x06claims\x12\x18\n" +
 	"\aeffects\x18\x05 \x01(\x04R\aeffects\x122\n" +
-	"\aclosure\x18\x06 \x01(\v2\x18.intentledger.v1.ClosureR\aclosure\"x\n" +
+	"\aclosure\x18\x06 \x01(\v2\x18.intentledger.v1.ClosureR\aclosure\"\x9f\x01\n" +
 	"\x11GetHistoryRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\tR\x04task\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
-	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"e\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\x12%\n" +
+	"\x0ewith_prevented\x18\x05 \x01(\bR\rwithPrevented\"e\n" +
 	"\x12GetHistoryResponse\x12.\n" +
 	"\x06events\x18\x01 \x03(\v2\x16.intentledger.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\x04R\n" +
@@ -2513,7 +2525,7 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x04note\x18\x02 \x01(\tR\x04note\x12\x1d\n" +
 	"\n" +
 	"keeps_rank\x18U \x01(\bR\tkeepsRank\"\x16\n" +
-	"\x14FenceAttemptResponse*\xa3\x02\n" +
+	"\x14FenceAttemptResponse*\xbd\x02\n" +
 	"\tEventKind\x12\x1a\n" +
 	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eEVENT_KIND_SET\x10\x01\x12\x14\n" +
@@ -2526,7 +2538,8 @@ const file_intentledger_v1_review_proto_rawDesc = "" +
 	"\x11EVENT_KIND_CLOSED\x10\b\x12\x16\n" +
 	"\x12EVENT_KIND_RELATED\x10\t\x12\x16\n" +
 	"\x12EVENT_KIND_REFUSED\x10\n" +
-	"\x12\x13\n" +
+	"\x12\x18\n" +
+	"\x14EVENT_KIND_PREVENTED\x10\v\x12\x13\n" +
 	"\x0fEVENT_KIND_TURN\x10F*\xba\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +

@@ -69,6 +69,7 @@ func (m *GetHistoryRequest) CloneVT() *GetHistoryRequest {
 	r.Cursor = m.Cursor
 	r.Limit = m.Limit
 	r.NewestFirst = m.NewestFirst
+	r.WithPrevented = m.WithPrevented
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -710,6 +711,9 @@ func (this *GetHistoryRequest) EqualVT(that *GetHistoryRequest) bool {
 		return false
 	}
 	if this.NewestFirst != that.NewestFirst {
+		return false
+	}
+	if this.WithPrevented != that.WithPrevented {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1719,6 +1723,16 @@ func (m *GetHistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WithPrevented {
+		i--
+		if m.WithPrevented {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.NewestFirst {
 		i--
@@ -3563,6 +3577,9 @@ func (m *GetHistoryRequest) SizeVT() (n int) {
 	if m.NewestFirst {
 		n += 2
 	}
+	if m.WithPrevented {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4636,6 +4653,26 @@ func (m *GetHistoryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NewestFirst = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithPrevented", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithPrevented = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9592,6 +9629,26 @@ func (m *GetHistoryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NewestFirst = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithPrevented", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithPrevented = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

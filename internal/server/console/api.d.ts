@@ -92,7 +92,7 @@ type Closure = {
 type TaskSummary = { known?: boolean; createdAtMs?: string; liveAttempts?: string; claims?: string; effects?: string; closure?: Closure };
 type Budget = { name: string; currency?: string; limit?: string; reserved?: string; spent?: string };
 type Provider = { name: string; lateCallBoundMs?: number; needsToken?: boolean; version?: string };
-type ProviderStatus = { namespace: string; name: string; queued?: string; batchesOut?: string; limit?: string };
+type ProviderStatus = { namespace: string; name: string; queued?: string; batchesOut?: string; limit?: string; outageMs?: string };
 type NodeStatus = {
   member: { id?: string; name: string; site?: string; rack?: string; addr: string; draining?: boolean; lost?: boolean };
   up?: boolean;

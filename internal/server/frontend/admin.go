@@ -32,7 +32,24 @@ func (a adminService) Status(ctx context.Context, r *v1.StatusRequest) (*v1.Stat
 	}
 	who, status := requestOf(ctx).who, reply.Status
 	status.Providers = slices.DeleteFunc(status.Providers, func(p *v1.ProviderStatus) bool { return !who.sees(p.Namespace) })
+	status.Providers = oneForEachProvider(status.Providers)
 	return status, nil
+}
+
+// oneForEachProvider adds up what the partitions have said. Each has its own outages.
+func oneForEachProvider(parts []*v1.ProviderStatus) (all []*v1.ProviderStatus) {
+	byName := map[[2]string]*v1.ProviderStatus{}
+	for _, p := range parts {
+		name := [2]string{p.Namespace, p.Name}
+		sum := byName[name]
+		if sum == nil {
+			byName[name], all = p, append(all, p)
+			continue
+		}
+		sum.Queued, sum.BatchesOut, sum.Limit = sum.Queued+p.Queued, sum.BatchesOut+p.BatchesOut, sum.Limit+p.Limit
+		sum.OutageMs = max(sum.OutageMs, p.OutageMs)
+	}
+	return all
 }
 
 // onNode carries out an operator's command about the named node.

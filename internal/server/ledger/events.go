@@ -37,7 +37,11 @@ func (t *Task) History(r *v1.GetHistoryRequest) (*v1.GetHistoryResponse, *v1.Res
 			page.NextCursor = uint64(cursor)
 			break
 		}
-		if e := past.event(at); e != nil {
+		e := past.event(at)
+		if e == nil && r.WithPrevented {
+			e = past.preventedEvent(at)
+		}
+		if e != nil {
 			page.Events = append(page.Events, e)
 			room -= e.SizeVT()
 		}

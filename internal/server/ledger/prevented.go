@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"fmt"
+
 	"github.com/cespare/xxhash/v2"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -26,9 +28,11 @@ func (x *call) notePreventedCall(v *claimVerdict) {
 	if effect == nil {
 		return
 	}
-	isRetry, isHanded := effect.stepName == s.name, v.ruling == claimExists
+	// A call that keeps another effect than it asked for is handed that, but counts with those that asked for something else.
+	isRetry, isHanded := effect.stepName == s.name, v.ruling == claimExists && v.repeated != nil
 	switch {
-	case isRetry && (effect.at > s.began || s.turns.State().GetResumed() != nil): // Its own call, or one from before its pause.
+	case isRetry && effect.at > s.began: // Its own call.
+	case s.turns.State().GetResumed() != nil: // It repeats its calls from before its pause, whoever's effects answered them.
 	case isRetry && isHanded:
 		x.notePrevented(s.began, effect, v1.Prevention_PREVENTION_RETRY_HANDED)
 	case isRetry:
@@ -91,6 +95,32 @@ func (t *factLog) preventionOf(f *fact) v1.Prevention {
 	var n wire.Note
 	decodeNote(&fact{at: f.at, payload: t.payload(f.at)}, &n)
 	return n.Prevented
+}
+
+var preventionWords = map[v1.Prevention]string{
+	v1.Prevention_PREVENTION_RETRY_HANDED:       "asked again for an earlier attempt's effect, and was handed it",
+	v1.Prevention_PREVENTION_RETRY_REFUSED:      "asked for something else in place of an earlier attempt's effect",
+	v1.Prevention_PREVENTION_OTHER_STEP_HANDED:  "asked for another step's effect, and was handed it",
+	v1.Prevention_PREVENTION_OTHER_STEP_REFUSED: "asked for something else in place of another step's effect",
+	v1.Prevention_PREVENTION_FINISHED_STEP:      "a finished step came again, and was not run",
+}
+
+// preventedEvent is nil for any other fact.
+func (t *hindsight) preventedEvent(at offset) *v1.Event {
+	var f, began fact
+	t.read(at, &f)
+	how := t.preventionOf(&f)
+	if how == 0 {
+		return nil
+	}
+	if f.attempt != 0 {
+		t.readKind(f.attempt, factBegan, &began)
+	}
+	c := t.claimAt(f.claim)
+	return &v1.Event{
+		Id: uint64(at), AtMs: t.bornMs + f.ms, Kind: v1.EventKind_EVENT_KIND_PREVENTED, Step: began.name, Epoch: began.epoch,
+		Text: fmt.Sprintf("%s, which prevented a duplicate of %s at %s (%s)", preventionWords[how], c.what(), c.provider, c.tokenText()),
+	}
 }
 
 func (t presenter) appendPrevented(batch []byte, note *fact, how v1.Prevention) []byte {

@@ -35,6 +35,9 @@ export function signOut(refusal) {
 export const refusalOfKey = sessionStorage.getItem(refusalItem);
 sessionStorage.removeItem(refusalItem);
 
+/** @param {string} path */
+const isRead = (path) => /\/(List|Get|Count|Find|Search|Describe|Status|whoami)/.test(path);
+
 /** @param {string} path @param {string} inNamespace @param {object} [body] */
 async function request(path, inNamespace, body, answerWithinMs = patienceMs) {
   const headers = new Headers({ "Content-Type": "application/json" });
@@ -47,7 +50,7 @@ async function request(path, inNamespace, body, answerWithinMs = patienceMs) {
     throw new ApiError("unavailable", "This node does not answer. Every node serves the console, so you can try another.");
   }
   if (answer.code === "unauthenticated" && headers.has("Authorization") && hasKey()) signOut(answer.message);
-  if (!response.ok) throw new ApiError(answer.code, answer.message);
+  if (!response.ok) throw new ApiError(answer.code, isRead(path) ? answer.message?.replace("; a write may or may not have landed", "") : answer.message);
   keyHasWorked = true;
   return answer;
 }

@@ -10,21 +10,23 @@ import { count, counted, effect, ownAmount, stateOf, stateWords } from "./words.
 
 /** @typedef {import("./choices.js").Choice} Choice */
 /**
- * A claim, with what a list says of it. It has no `claim`, and no address of its `timeline`, unless just one that waits has its token.
- * `repeats` says who has recorded its outcome before.
- * @typedef {{claim?: Claim, timeline?: string, token: string, outcome: string, receipt: string, amount: string, note: string, line?: number, problem?: string, repeats?: string}} Entry
+ * A claim, with what a list says of it. It has no `claim` unless just one that waits has its token, though its `task` may be known.
+ * `repeats` says who has recorded its outcome before, and `contradicts` what is on record in place of its outcome, receipt or amount.
+ * @typedef {{claim?: Claim, task?: string, timeline?: string, token: string, outcome: string, receipt: string, amount: string, note: string,
+ *   line?: number, problem?: string, repeats?: string, contradicts?: Child}} Entry
  */
 /** @typedef {{entry: Entry, claim: Claim, choice: Choice}} Planned */
 /** A row that is `settled` already, or that `waits` for want of an outcome, is no fault of the list.
- * @typedef {{entry: Entry, why: string, settled?: boolean, waits?: boolean}} LeftAlone */
+ * @typedef {{entry: Entry, why: Child, settled?: boolean, waits?: boolean}} LeftAlone */
 
 const leaveWaiting = { outcome: "", title: "Leave them waiting", means: "Nothing is recorded of them, and they stay in the queue.", risk: "" };
 
 /** Says which outcome an entry gets, or why it gets none. @param {Entry} entry @param {Choice | undefined} chosen @returns {Planned | LeftAlone} */
 function plan(entry, chosen) {
-  const { claim, outcome, problem, repeats } = entry;
+  const { claim, outcome, problem, repeats, contradicts } = entry;
   if (problem) return { entry, why: problem };
   const hasNewMeaning = claim && choicesFor(claim).some((c) => c.outcome === outcome); // Then the person must say which they mean.
+  if (contradicts && !hasNewMeaning) return { entry, why: contradicts };
   if (repeats && !hasNewMeaning) return { entry, settled: true, why: repeats };
   if (!claim) return { entry, why: "No claim with this token waits in this namespace." };
   if (!outcome && !chosen) return { entry, waits: true, why: "No outcome is chosen." };
@@ -45,9 +47,9 @@ function plan(entry, chosen) {
 const lacksReceipt = ({ entry, choice }) => choice.outcome === "EXISTS" && choice.from.includes("IN_DOUBT") && entry.receipt === "";
 
 /** @param {Entry} entry */
-const label = ({ line: at, token, claim, timeline }) => [
+const label = ({ line: at, token, claim, task = claim?.task, timeline }) => [
   line(at !== undefined && `Line ${at}: `, h("code", { className: "token" }, token.slice(0, 40))),
-  claim && timeline && line(link(timeline, name(claim.task))),
+  task !== undefined && timeline && line(link(timeline, name(task))),
 ];
 
 /** @param {LeftAlone[]} left */

@@ -92,6 +92,18 @@ export function form(submit, ...children) {
   return element;
 }
 
+/** Shows that a button's work is under way, and takes no second click meanwhile.
+ * @param {HTMLButtonElement} button @param {string} doing @param {() => Promise<unknown>} work */
+export async function whileBusy(button, doing, work) {
+  const label = button.textContent;
+  Object.assign(button, { disabled: true, textContent: doing });
+  try {
+    await work();
+  } finally {
+    Object.assign(button, { disabled: false, textContent: label });
+  }
+}
+
 /** @param {Child} label @param {HTMLElement} control */
 export const field = (label, control) => h("label", { className: "field" }, h("span", {}, label), control);
 

@@ -1,14 +1,13 @@
 // Choosing many claims to settle: those that are ticked, all that match the queue's filter, or those of a list.
 
-import { aFewAtOnce } from "./api.js";
 import { openBulkDialog } from "./bulk.js";
-import { findByToken, keyOf } from "./claims.js";
-import { actions, field, form, h, line, muted, notice, openDialog } from "./dom.js";
+import { keyOf } from "./claims.js";
+import { actions, field, form, h, line, muted, notice, openDialog, whileBusy } from "./dom.js";
 import { waitingPages } from "./pages.js";
-import { manualEvents, states } from "./record.js";
+import { compareWithRecord } from "./repeats.js";
 import { mostBytes, mostRows, readSheet } from "./sheet.js";
 import { tickedClaims, untickAll } from "./ticks.js";
-import { count, stateOf, timelineOf } from "./words.js";
+import { count, timelineOf } from "./words.js";
 
 /** @typedef {import("./bulk.js").Entry} Entry */
 
@@ -23,12 +22,17 @@ export function manyButtons(match, ticks, context) {
     const { claims, remarks } = await allMatching(context.call, query);
     openBulkDialog(claims.map(entryOf), [words, ...remarks], context, untickAll);
   }
+  const allButton = h("button", { value: "all" }, "Settle all that match…");
+  allButton.onclick = () => whileBusy(allButton, "Reading them…", all).catch((error) => context.settled(notice("bad", error.message)));
   return h("div", { className: "many" },
     h("button", { value: "ticked", onclick: () => openBulkDialog(tickedClaims().map(entryOf), [], context, untickAll) }, "Settle the ticked…"),
-    h("button", { value: "all", onclick: () => all().catch((error) => context.settled(notice("bad", error.message))) }, "Settle all that match…"),
-    h("button", { value: "list", onclick: () => openListDialog(context) }, "Settle from a list…"),
+    allButton,
+    listButton(context),
     ticks);
 }
+
+/** @param {Context} context */
+export const listButton = (context) => h("button", { value: "list", onclick: () => openListDialog(context) }, "Settle from a list…");
 
 const silentPartitions = "Some partitions did not answer, so their claims are left out.";
 
@@ -50,7 +54,8 @@ async function allMatching(call, query) {
 }
 
 /** Looks the tokens up among all that wait or are pending. @param {string} text @param {Context} context */
-async function entriesOfList(text, { call, namespace, who }) {
+async function entriesOfList(text, context) {
+  const { call, namespace } = context;
   const { rows, unread } = readSheet(text);
   /** @type {Map<string, Claim>} */
   const byKey = new Map();
@@ -71,29 +76,8 @@ async function entriesOfList(text, { call, namespace, who }) {
     const tasks = claims.map((c) => c.task).sort().join(" and ");
     return { ...row, problem: row.problem ?? `The tasks ${tasks} each have a claim with this token. Settle the one that you mean from its row of the queue.` };
   });
-  await markRepeats(call, who.namespace, entries);
+  await compareWithRecord(context, entries);
   return { entries, remarks: [...remarks] };
-}
-
-/**
- * An outcome means different things in different states, so a row that has been recorded must not reach the state that
- * its claim has gone on to. No claim goes back to IN_DOUBT. One that moves after this has another version.
- * @param {Call} call @param {string} namespace @param {Entry[]} entries Each that has been recorded gets its `repeats`.
- */
-async function markRepeats(call, namespace, entries) {
-  /** @type {{entry: Entry, claim: Claim}[]} */
-  const suspects = [];
-  await aFewAtOnce(entries.filter((entry) => entry.outcome && !entry.problem), async (entry) => {
-    const found = entry.claim ? { claim: entry.claim, namespace } : await findByToken(call, entry.token);
-    if (found.claim && found.namespace === namespace && stateOf(found.claim) !== "IN_DOUBT") suspects.push({ entry, claim: found.claim });
-  });
-  await aFewAtOnce([...Map.groupBy(suspects, ({ claim }) => claim.task)], async ([task, ofTask]) => {
-    const events = await manualEvents(call, task);
-    for (const { entry, claim } of ofTask) {
-      const said = events.findLast((e) => states(e, { token: claim.token, outcome: `OUTCOME_${entry.outcome}`, amount: entry.amount || undefined }));
-      if (said) entry.repeats = `${said.actor} has already recorded this (${said.note}).`;
-    }
-  });
 }
 
 /** @param {Context} context */
@@ -101,6 +85,7 @@ function openListDialog(context) {
   const text = h("textarea", { required: true, rows: 10, spellcheck: false, wrap: "off", placeholder: "token,outcome,receipt,amount,note" });
   const file = h("input", { type: "file", accept: ".csv,.tsv,.txt", onchange: load });
   const problem = line();
+  const confirm = h("button", { className: "primary" }, "Check the list");
   /** @param {string} message */
   const refuse = (message) => problem.replaceChildren(notice("bad", message));
 
@@ -126,6 +111,6 @@ function openListDialog(context) {
   const dialog = openDialog("Settle from a list",
     h("p", {}, "Give tokens alone, or a table with the column token and any of outcome, receipt, amount and note. ",
       muted("The outcomes are exists, barred, ended, cancelled and kept. Amounts are in minor units.")),
-    form(() => void check(), field("Paste the list", text), field("Or choose a CSV file", file), problem,
-      actions("Nothing is settled yet.", h("button", { className: "primary" }, "Check the list"))));
+    form(() => void whileBusy(confirm, "Checking…", check), field("Paste the list", text), field("Or choose a CSV file", file), problem,
+      actions("Nothing is settled yet.", confirm)));
 }

@@ -62,6 +62,12 @@ async function identify(namespace) {
   return answer;
 }
 
+function title() {
+  const { page, params } = address();
+  const subject = params.get("name");
+  return h("h1", {}, page?.title, subject && [" ", name(subject)]);
+}
+
 async function content() {
   const { page, params } = address();
   if (!page) return empty("There is no such page", link(href("queue"), "Go to the review queue."));
@@ -70,10 +76,8 @@ async function content() {
   whoIn = namespace;
   const self = who ?? (await identify(namespace));
   const refreshButton = h("button", { onclick: () => void draw(), title: "Shortcut: r" }, "Refresh");
-  const subject = params.get("name");
-  const title = h("h1", {}, page.title, subject && [" ", name(subject)]);
   const body = await page.draw({ params, who: self, namespace, call: callsIn(namespace), settled });
-  return [h("div", { className: "title" }, title, muted(`as of ${new Date().toISOString().slice(11, 19)} UTC, with amounts in minor units`), refreshButton), body];
+  return [h("div", { className: "title" }, title(), muted(`as of ${new Date().toISOString().slice(11, 19)} UTC, with amounts in minor units`), refreshButton), body];
 }
 
 /** @param {boolean} [unasked] The user's focus then stays where it is. */
@@ -105,7 +109,7 @@ function failure(error) {
   else if (error.code === "permission_denied" && !who && chosenNamespace()) {
     return [notice("bad", error.message), link(href("queue", { ns: "" }), "Go to this key's own namespace.")];
   }
-  return [notice("bad", error instanceof Error ? error.message : String(error)), h("button", { onclick: () => void draw() }, "Try again")];
+  return [h("div", { className: "title" }, title()), notice("bad", "This page could not be read: ", error instanceof Error ? error.message : String(error)), h("button", { onclick: () => void draw() }, "Try again")];
 }
 
 function signIn() {

@@ -1,7 +1,7 @@
 // Each provider's backlog: the claims that wait for it, and its queue of chores.
 
 import { empty, h, href, link, muted, name, pager, table } from "./dom.js";
-import { count, duration, hold, unreached } from "./words.js";
+import { count, duration, hold, outages, unreached } from "./words.js";
 
 // Each row asks every partition, so a page is short.
 const pageSize = 20;
@@ -31,6 +31,7 @@ export async function providersPage({ params, who, call }) {
   });
   return [
     hold(status),
+    outages(status, who),
     unreached([...new Set(backlogs.flatMap(({ waiting }) => waiting.unreached ?? []))], "claims"),
     providers.length > 0
       ? table(["Provider", "Waiting claims", "The oldest", "Chores due", "Batches out", "Late-call bound", "Needs the token", "Settings version"], rows)

@@ -4,12 +4,12 @@ import { badge, empty, field, form, h, href, line, link, muted, name, notice, pa
 import { downloadButton } from "./download.js";
 import { fenceButton } from "./fence.js";
 import { claimCells } from "./found.js";
-import { manyButtons } from "./gather.js";
+import { listButton, manyButtons } from "./gather.js";
 import { waitingPages } from "./pages.js";
 import { settleButton } from "./settle.js";
 import { answerColumns, waitingColumns } from "./sheet.js";
 import { tickBox, tickCount } from "./ticks.js";
-import { count, counted, duration, effect, hold, stateBadge, stateOf, timelineOf, token, unreached } from "./words.js";
+import { count, counted, duration, effect, hold, outages, stateBadge, stateOf, timelineOf, token, unreached } from "./words.js";
 
 /** @typedef {{provider: string, state: string, age: string, pending: string}} Filter */
 
@@ -42,18 +42,20 @@ export async function queuePage(context) {
   const backlogs = counts?.backlogs ?? [];
   const uncounted = !counts || counts.unreached !== undefined;
   const elsewhere = backlogs.some((b) => b.namespace !== who.namespace) || (who.choosesNamespace && uncounted);
-  const where = page.unreached ? " in the partitions that answered." : `${who.keyless ? "" : ` in ${who.namespace}`}. Most leave by themselves within seconds.`;
+  const usually = outages(status, who).length > 0 ? "" : " Most leave by themselves within seconds.";
+  const where = page.unreached ? " in the partitions that answered." : `${who.keyless ? "" : ` in ${who.namespace}`}.${usually}`;
   const many = who.role === "operator" && Number(page.total ?? 0) > 1;
   const ticks = tickCount(claims.map((waiting) => waiting.claim), who.namespace);
   const matching = Number(page.total ?? 0) - Number(page.younger ?? 0);
   return [
     hold(status),
+    outages(status, who),
     unreached(page.unreached ?? [], "claims"),
     uncounted && !page.unreached && notice("warn", "Not all claims could be counted.", who.choosesNamespace && " More may wait in other namespaces."),
     line((backlogs.length > 1 || elsewhere) && backlogTables(backlogs, filter, who)),
     filters(filter, `${counted(matching, "claim")} waiting${filter.age && ` for at least ${duration(filter.age)}`}${where}`),
     claims.length > 0 && who.role !== "operator" && notice("info", `This key has the ${who.role} role. Settling by hand needs an operator's.`),
-    many && manyButtons(() => matchOf(typedOver(filter)), ticks, context),
+    many ? manyButtons(() => matchOf(typedOver(filter)), ticks, context) : who.role === "operator" && claims.length > 0 && h("div", { className: "many" }, listButton(context)),
     claims.length > 0 && h("div", { className: "queue" }, table(["Waiting", "Claim", "Why it waits", "What would free it", ""], claims.map((waiting) => row(waiting, many, context)))),
     claims.length === 0 && !page.unreached && nothing(page.total, filter, who, elsewhere),
     pager(cursor && link(href("queue", filter), "← Longest waiting"), page.nextCursor && link(href("queue", { ...filter, cursor: page.nextCursor }), "Next page →")),

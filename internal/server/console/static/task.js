@@ -8,13 +8,15 @@ import { fenceButton } from "./fence.js";
 import { settleButton } from "./settle.js";
 import { statement } from "./standing.js";
 import { timeline } from "./timeline.js";
-import { count, counted, effect, intent, moment, stateBadge, stateMeaning, timelineOf, token } from "./words.js";
+import { count, counted, effect, intent, moment, outages, stateBadge, stateMeaning, timelineOf, token } from "./words.js";
 
 const pageSize = 100;
 // Looking for one step's events reads this many of the API's largest pages before it shows what it has.
 const searchPages = 10;
 const largestPage = 1000;
 const shownClaims = 10;
+// A node that hangs holds the status up, and the task matters more.
+const statusWithinMs = 1000;
 
 /** @param {Context} context */
 export async function taskPage(context) {
@@ -28,10 +30,11 @@ export async function taskPage(context) {
   }
   const step = params.get("step") ?? "";
   const focus = params.get("claim") ?? "";
-  const [{ open = [], budgets = [], deadline, overdue = [] }, books, page] = await Promise.all([
+  const [{ open = [], budgets = [], deadline, overdue = [] }, books, page, status] = await Promise.all([
     call("Ledger/GetTask", { task }),
     readBooks(call, task, summary),
     history(call, task, step, params),
+    call("Admin/Status", {}, statusWithinMs).catch(() => undefined),
   ]);
   await explainWaits(call, task, open);
   // An amount that a call has marked is no event.
@@ -46,6 +49,7 @@ export async function taskPage(context) {
   );
   return [
     h("div", { className: "filters" }, overview(summary, similar), !summary.closure && closeButton(task, context)),
+    !summary.closure && outages(status, who),
     summary.closure && closure(summary.closure, books.whole ? books.standing.length : undefined),
     deadline && !summary.closure && due(deadline, overdue),
     statement(books, budgets, task),
@@ -82,7 +86,7 @@ async function history(call, task, step, params) {
   let back;
   for (let reads = 0; cursor && events.length < pageSize && reads < (step ? searchPages : 1); reads++) {
     /** @type {Responses["Review/GetHistory"]} */
-    const read = await call("Review/GetHistory", { task, cursor, newestFirst, limit: step ? largestPage : pageSize });
+    const read = await call("Review/GetHistory", { task, cursor, newestFirst, withPrevented: true, limit: step ? largestPage : pageSize });
     back ??= read.events?.[0]?.id;
     events.push(...(read.events ?? []).filter((e) => !step || e.step === step || e.claim?.step === step));
     cursor = read.nextCursor;

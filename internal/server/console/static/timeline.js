@@ -121,7 +121,7 @@ const effectCauses = ["CAUSE_COMMIT", "CAUSE_REFUSED_COMMIT", "CAUSE_IMPORTED", 
 /** @param {TaskEvent} e */
 function tone(e) {
   if (e.cause === "CAUSE_REFUSED_COMMIT" || e.kind === "EVENT_KIND_REFUSED") return "bad";
-  if (e.manual || e.cause === "CAUSE_IMPORTED") return "info";
+  if (e.manual || e.kind === "EVENT_KIND_PREVENTED" || e.cause === "CAUSE_IMPORTED") return "info";
   return e.kind === "EVENT_KIND_ENDED" && e.cause !== "CAUSE_FINISHED" && "warn";
 }
 

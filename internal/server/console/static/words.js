@@ -126,6 +126,14 @@ export const timelineOf = (claim, ns = chosenNamespace()) => href("task", { ns, 
 /** A task's name, and for a key that has several namespaces its own. @param {string} task @param {Identity} who */
 export const taskName = (task, who) => [name(task), who.choosesNamespace && ` in ${who.namespace}`];
 
+/** A refusal as PROVIDER_DOWN is in no task's history, so each page that its caller may look at has this.
+ * @param {ClusterStatus | undefined} status @param {Identity} who */
+export function outages(status, who) {
+  const down = status?.providers?.filter((p) => p.outageMs && p.namespace === who.namespace) ?? [];
+  return down.map((p) => notice("bad", h("strong", {}, "Calls to ", name(p.name), ` have been failing for ${duration(p.outageMs)}. `),
+    "Its new claims wait, or are refused as PROVIDER_DOWN with nothing sent. Restore it, and keep its workers running."));
+}
+
 /** @param {number} partition */
 export const partitionLink = (partition) => link(href("cluster", { partition }), partition || "directory");
 
