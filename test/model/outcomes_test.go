@@ -156,7 +156,11 @@ func (m *record) resolve(r *v1.ResolveRequest) answer {
 	}
 	named := c
 	if r.Resolution == v1.Resolution_RESOLUTION_CANCEL {
-		c = m.partToCancel(c)
+		if c.amendsAnothers(a.step) && m.latest(c).in(committed) && c.by.step == a.step && c.by != a && !a.repeated[c] && !a.accounted[c] && !c.ended && !c.leftBehind {
+			a.stuck = true
+			return m.refuse("CONFLICT", "a cancel of an inherited amendment would take another step's effect", c)
+		}
+		c = m.partToCancel(a.step, c)
 	}
 	if r.Seq < max(a.seq[named], a.seq[c]) {
 		return m.refuse("CONFLICT", "a late Resolve")
@@ -197,14 +201,26 @@ func (m *record) resolve(r *v1.ResolveRequest) answer {
 	return say("ok")
 }
 
-// partToCancel follows a charge through its captures and refunds, and any effect that no longer stands.
-func (m *record) partToCancel(c *claim) *claim {
+func (c *claim) amendsAnothers(s *step) bool {
+	return c.how == amend && c.wasCommitted() && c.base.isAnothers(s)
+}
+
+// isAnothers reports whether another step made the first part of an effect.
+func (c *claim) isAnothers(s *step) bool {
+	for c.how == amend {
+		c = c.base
+	}
+	return c.by.step != s
+}
+
+// partToCancel follows a charge through its captures and refunds, another's effect through the step's own amendments, and any effect that no longer stands.
+func (m *record) partToCancel(s *step, c *claim) *claim {
 	last := m.latest(c)
 	if !stands(last) {
 		return last
 	}
 	for part := last; part != c; part = part.base {
-		if failedRaise := part.ended && part.asked.Amount > part.base.amount; !part.settlesOnly() || failedRaise {
+		if failedRaise := part.ended && part.asked.Amount > part.base.amount; !part.settlesOnly() && (part.by.step != s || !c.isAnothers(s)) || failedRaise {
 			return c
 		}
 	}
@@ -246,7 +262,12 @@ func (m *record) cancel(a *attempt, c *claim, v view) answer {
 		return m.refuseAsLaters(unadopted[0], unadopted[0], s, true, "a cancel of a later step's effect")
 	}
 	if part := m.inTheWayOfCancel(c, s); part != nil {
-		return m.refuseAsLaters(part, c, s, true, "a cancel of a later step's effect")
+		hasFailed := slices.ContainsFunc(m.claims, func(own *claim) bool { return own.by.step == s && own.in(void) && !own.leftBehind })
+		refusal := m.refuseAsLaters(part, c, s, true, "a cancel of a later step's effect")
+		if refusal.text == "UNDONE" && hasFailed && c.claimedAt > a.beganAt && m.unaccompanied(c) { // It may be a sub-agent's.
+			m.listAsDied([]*claim{c}, s)
+		}
+		return refusal
 	}
 	if unadopted != nil {
 		m.saw("a cancel adopted an amendment")

@@ -134,6 +134,12 @@ func (g *agent) sendBy(ask func(any) *v1.Result, request any) *v1.Result {
 		r.Seen = g.seen
 	}
 	result := ask(request)
+	if _, sale, names := strings.Cut(result.GetError().GetMessage(), "to cancel all of it, name "); names {
+		whole := request.(*v1.ResolveRequest).CloneVT() // The sale is another step's, and an agent means all of it.
+		whole.Token, _, _ = strings.Cut(sale, " ")
+		whole.Rollback = false
+		result = ask(whole)
+	}
 	switch reasonOf(result) {
 	case v1.Reason_REASON_FENCED:
 		g.gone = true
@@ -320,7 +326,9 @@ func (g *agent) resolve(c *v1.Claim, provisional bool) {
 		Attempt: g.attempt, Token: c.Token, Seq: g.seq, WaitMs: g.waitMs(), Provisional: provisional,
 		Resolution: pick(g.dice, v1.Resolution_RESOLUTION_ADOPT, v1.Resolution_RESOLUTION_CANCEL),
 	}
-	r.Rollback = g.rollsBack(r.Resolution)
+	if r.Rollback = g.rollsBack(r.Resolution); r.Rollback {
+		g.trip.rolledBack = append(g.trip.rolledBack, c.Token)
+	}
 	result := g.send(r)
 	if result.GetResolve() != nil && c.Step != g.step {
 		g.count("agent: resolved another step's claim")

@@ -82,6 +82,8 @@ func (w *world) staysListed(c *v1.Claim, end v1.LooseEnd) bool {
 	switch end {
 	case v1.LooseEnd_LOOSE_END_CANCEL_REFUSED:
 		return c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE || order.provider.books[c.Token].firm
+	case v1.LooseEnd_LOOSE_END_LOST: // It had taken the place of another, and was rolled back.
+		return slices.Contains(order.trip.rolledBack, c.Token) && c.Lineage != "" && c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED
 	case v1.LooseEnd_LOOSE_END_UNFOUNDED: // A trip's payments state no needs, so any booking that it may be for lists one by going.
 		return order.slot.kind == "payment" && isSettled(c.State) && slices.ContainsFunc(order.trip.bookings, func(b *booking) bool {
 			gone := w.model.task(c.Task).Claim(b.token)

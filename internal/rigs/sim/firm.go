@@ -29,6 +29,8 @@ type trip struct {
 	limit    int64 // of its budget, or 0 if it has none
 	bookings []*booking
 	steps    []*stepRun // that a desk has seen done
+
+	rolledBack []string // The tokens of the cancels that stated a rollback.
 }
 
 // stepRun is a step, which the orchestrator delivers until some agent reports it done, or its task closed.

@@ -6,7 +6,6 @@ import (
 
 	"intentledger/internal/server/ledger/history"
 	"intentledger/internal/server/ledger/limits"
-	"intentledger/internal/server/ledger/requests"
 	"intentledger/internal/server/wire"
 )
 
@@ -90,7 +89,7 @@ func (t rulebook) misfitOf(c *claim) ends {
 		return endBaseLost
 	case slices.ContainsFunc(n.needs, repriced), t.isOutgrown(c), c.ends.has(endOutgrown) && t.hasUnknownWants(c):
 		return endOutgrown
-	case slices.ContainsFunc(b.presumed, changed), slices.ContainsFunc(t.inPlaceOfLostBases(c), t.leftUnpaidBy(c)):
+	case t.firstDoubted(c, b) != 0, slices.ContainsFunc(b.presumed, changed), slices.ContainsFunc(t.inPlaceOfLostBases(c), t.leftUnpaidBy(c)):
 		return endPresumed
 	}
 	return 0
@@ -98,14 +97,27 @@ func (t rulebook) misfitOf(c *claim) ends {
 
 // repricedSince reports whether corrections have left an effect at another amount than it had at a point in the history.
 func (t rulebook) repricedSince(effect, since offset) bool {
+	correction := t.firstCorrection(effect, since)
+	return correction != nil && t.unchangedHeir(t.claimAt(effect)).amount != correction.before
+}
+
+// amountAsOf is an effect's amount without the corrections since a point in the history.
+func (t rulebook) amountAsOf(effect, since offset) int64 {
+	if correction := t.firstCorrection(effect, since); correction != nil {
+		return correction.before
+	}
+	return t.claimAt(effect).amount
+}
+
+func (t rulebook) firstCorrection(effect, since offset) *recount {
 	for at := effect; at != 0; at = t.graph.amendmentOf(at) {
 		for _, correction := range t.graph.at(at).trouble().corrections {
 			if correction.move > since {
-				return t.unchangedHeir(t.claimAt(effect)).amount != correction.before
+				return &correction
 			}
 		}
 	}
-	return false
+	return nil
 }
 
 // isOutgrown reports whether a claim's wants name an effect that it was not made for.
@@ -113,29 +125,11 @@ func (t rulebook) isOutgrown(c *claim) bool {
 	for effect := range t.namedByNeeds(c) {
 		// A room that is back because its cancellation failed is listed itself, and is not to be paid for.
 		isBack := effect.state == duplicate && effect.flags.has(flagUndoFailed)
-		if effect.commitSeq != 0 && !t.hasBase(c.at, effect) && !isBack {
+		if effect.commitSeq != 0 && !t.hasBase(c.at, effect) && !isBack && effect.at != t.graph.amendedBy(c.at) {
 			return true
 		}
 	}
 	return false
-}
-
-// inheritBasis is for an amendment that states no needs. It fits as well as its base did, and returns how well that is. But a
-// step that has changed a room of 300 for one of 450, and brings the charge to 450, has made it fit.
-func (x *call) inheritBasis(c, base *claim) ends {
-	misfit := base.ends & endsOfBasis
-	if c.purpose() != purposeRefund && c.purpose() != purposeRelease {
-		misfit &^= endPresumed // A new amount is for the bookings as they are.
-	}
-	if misfit != 0 {
-		x.noteBasis(c, x.graph.basisOf(base.at))
-	}
-	if base.blamed != 0 && x.stepNameOf(base.blamed) == c.stepName && x.paysExactly(c, x.refundedOf(base)) {
-		x.needWhatMatchesNow(c)
-		x.noteBasis(c, basis{since: x.history.End()})
-		return 0
-	}
-	return misfit
 }
 
 // watchDroppedNeeds follows the grant of a charge. If it leaves out a flight that the one before it paid for, it is listed
@@ -198,15 +192,6 @@ func (t rulebook) leftUnpaidBy(charge *claim) func(*claim) bool {
 	return func(booking *claim) bool {
 		return booking.amount > 0 && !t.hasBase(charge.at, booking) && t.isBooking(booking) && !slices.ContainsFunc(t.dependentsOfChain(booking), isAnother)
 	}
-}
-
-// paysExactly reports whether a claim's total is the final price of all that its needs name now, less earlier refunds.
-func (t rulebook) paysExactly(c *claim, refunded int64) bool {
-	bases := t.namedNow(c)
-	unclear := func(base *claim) bool {
-		return base.state != committed || base.flags.has(flagPending|flagDisputed|flagAmountUnknown) || !requests.SameCurrency(base.currency(), c.currency())
-	}
-	return !c.flags.has(flagAmountUnknown) && !slices.ContainsFunc(bases, unclear) && c.amount == max(totalOf(bases)-refunded, 0)
 }
 
 // namedNow returns the claims that a claim's needs name, by intent or through their lineages, oldest first.
@@ -345,9 +330,14 @@ func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
 	if t.isPayment(booking) || booking.provider == shadowProvider {
 		return nil
 	}
-	silent := func(c *claim) bool { return !t.hasNeeds(c) && t.isPayment(c) }
 	unrelated := func(c *claim) bool {
-		return !silent(c) || c.state.late() || t.graph.basisOf(c.at).since < t.graph.original(booking.at) && !t.paidInAdvance(c, booking)
+		switch {
+		case !t.isPayment(c) || c.state.late():
+			return true
+		case t.hasNeeds(c):
+			return !t.paidSilentlyFor(c, booking)
+		}
+		return t.graph.basisOf(c.at).since < t.graph.original(booking.at) && !t.paidInAdvance(c, booking)
 	}
 	for _, kind := range t.chargeKinds() {
 		scope := slot{kind: kind, subject: booking.heldSlot().subject}.atAnyTime()
@@ -359,12 +349,38 @@ func (t rulebook) silentChargesFor(booking *claim) (charges []*claim) {
 		if len(near) == limits.MaxRefusalClaims {
 			near = t.holdersBut(&scope, limits.MaxNeeds, func(at offset) bool {
 				n := t.graph.at(at)
-				return len(n.needs)+len(n.wants) > 0
+				return len(n.needs)+len(n.wants) > 0 && n.how != relAmends
 			})
 		}
 		charges = append(charges, slices.DeleteFunc(near, unrelated)...)
 	}
 	return charges
+}
+
+// paidSilentlyFor reports whether a sale has needs, and one of its parts may be for a booking that it did not name: the charge or a
+// capture that opened it with none, or an add by the booking's own step of at least its price.
+func (t rulebook) paidSilentlyFor(sale, booking *claim) bool {
+	if t.graph.amendedBy(sale.at) == 0 || t.hasBase(sale.at, booking) {
+		return false
+	}
+	booked := t.firstPart(booking)
+	return slices.ContainsFunc(t.partsOf(sale), func(part *claim) bool {
+		switch purpose := part.purpose(); {
+		case part.failed() || !booked.books() || booked.amount == 0:
+			return false
+		case (purpose == purposeAdd || purpose == purposeCapture) && part.at > booked.at && part.stepName == booked.stepName && part.details().own >= booked.amount:
+			return len(t.dependentsOfChain(booking)) == 0 && t.lastChangeOf(booking) != nil && !t.namedNewNeeds(part)
+		case purpose == purposeCharge || purpose == purposeCapture:
+			return (part.at > booked.at || t.paidInAdvance(part, booking)) && len(t.partsNeededAtGrant(part)) == 0
+		}
+		return false
+	})
+}
+
+// namedNewNeeds reports whether a follow-up was granted for an effect that the part before it was not.
+func (t rulebook) namedNewNeeds(part *claim) bool {
+	had := t.needsAtGrant(t.baseOf(part))
+	return slices.ContainsFunc(t.needsAtGrant(part), func(at offset) bool { return !slices.Contains(had, at) })
 }
 
 // paidInAdvance reports whether a step made a charge when nothing stood that it could be for, and then a booking.

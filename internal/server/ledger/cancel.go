@@ -39,15 +39,16 @@ func (t rulebook) objectionToCancel(s *step, c *claim, seen string, losesNeed bo
 }
 
 // partToCancel returns the claim that a cancel of c is for. Any token of a payment cancels it through its stated
-// follow-ups and its refunds. Any token names an effect that is going or gone, as when a cancel that adopted an amendment comes again.
-func (t rulebook) partToCancel(c *claim) *claim {
+// follow-ups and its refunds, and that of any sale through the step's own. Any token names an effect that is going or gone, as when a cancel that adopted an amendment comes again.
+func (t rulebook) partToCancel(s *step, c *claim) *claim {
 	last := t.heir(c)
 	if !last.stands() {
 		return last
 	}
 	for part := last; part.at != c.at; part = t.baseOf(part) {
 		addsMoney := part.purpose() == purposeAdd && t.isPayment(last)
-		if !addsMoney && !t.onlySettles(part) || t.isFailedRaise(part) {
+		isOwn := part.stepName == s.name && t.firstPart(c).stepName != s.name
+		if !addsMoney && !isOwn && !t.onlySettles(part) || t.isFailedRaise(part) {
 			return c
 		}
 	}

@@ -32,7 +32,7 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	case c.state == claimed:
 		response.Granted, response.Claim, response.Unread = true, x.showInAnswer(c), c.flags.has(flagUnread)
 		if x.graph != nil {
-			response.Needs = x.showList(x.confirmedNeeds(c), limits.MaxListedClaims, limits.MaxListedPayloadBytes)
+			response.Needs = x.showList(x.needsOfCall(c, r), limits.MaxListedClaims, limits.MaxListedPayloadBytes)
 			response.Cancelled = advice.Summarize(x.showMadeRoom(x.baseOf(c)))
 		}
 	case v.ruling == claimRepeated:
@@ -74,6 +74,9 @@ func (x *call) refuseClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 		return x.refuse(v1.Reason_REASON_DRIFT, v.others, "%v%s%s", v.others[0], driftAdvice, x.adviceOnLoops(r, v))
 	case claimOwesBooking:
 		return x.refuse(v1.Reason_REASON_DRIFT, v.others, "%v%s, before you pay for it or build on it", v.others[0], driftAdvice)
+	case claimPaysOtherPrice:
+		return x.refuse(v1.Reason_REASON_DRIFT, v.others, "the amount is that of a booking which was asked for, and this was kept in its place: %v; "+
+			"work the amount out from the call's needs, or replace that booking", v.others[0])
 	case claimNeedReplaced:
 		return x.refuse(v1.Reason_REASON_UNMET, v.others, "it needs an effect whose replacement has yet to be claimed: %v", v.others[0])
 	case claimUnknownBudget:

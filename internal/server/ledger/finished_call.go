@@ -35,13 +35,18 @@ func (x *call) refuseOtherCall(r *v1.BeginRequest) *v1.Result {
 	if asked == nil || x.env.Level < wire.StatedLevel {
 		return nil
 	}
-	effects := x.effectsOfOneCall(x.findStep(r.Step))
+	s := x.findStep(r.Step)
+	effects := x.effectsOfOneCall(s)
 	answersIt := func(effect *claim) bool {
 		if asked.Terms.GetPurpose() == purposeCharge && x.onlyHeld(effect) {
 			return false
 		}
-		if effect.stepName == r.Step && requests.IsFollowUp(effect.purpose()) { // Its result is not the receipt of the sale's other parts.
-			return x.answersCall(effect, asked, r.Step)
+		if asked.Terms.GetPurpose() == purposeRelease && effect.state == compensated && x.onlyHeld(effect) && s.hasLink(linkHandedPart, effect.at) {
+			return !x.isForAnotherSale(effect, asked)
+		}
+		isItsAnswer := effect.stepName == r.Step || s.hasLink(linkHandedPart, effect.at)
+		if isItsAnswer && requests.IsFollowUp(effect.purpose()) || requests.FollowsUp(asked) && !x.mayHoldGuesses() {
+			return x.answersCall(effect, asked, r.Step) // Its result is not the receipt of the sale's other parts.
 		}
 		return slices.ContainsFunc(x.partsOf(effect), func(part *claim) bool { return x.answersCall(part, asked, r.Step) })
 	}
@@ -61,13 +66,16 @@ func (t rulebook) effectsOfOneCall(s *step) (effects []*claim) {
 		if slices.Contains(epochs, c.epoch) {
 			return nil
 		}
-		if epochs = append(epochs, c.epoch); c.commitSeq != 0 && (c.state != compensated || t.cancellerOf(c) != s.name) {
+		if epochs = append(epochs, c.epoch); c.commitSeq != 0 && (c.state != compensated || t.cancellerOf(c) != s.name || c.purpose() == purposeRelease) {
 			effects = append(effects, c)
 		}
 	}
 	handed := s.linked(linkRelies)
 	if len(handed) > limits.MaxRefusalClaims {
 		return nil
+	}
+	if parts := t.handedParts(s); len(parts) > 0 {
+		return oldestOf(append(effects, parts...), noLimit)
 	}
 	for _, at := range handed {
 		effects = append(effects, t.claimAt(at))

@@ -84,6 +84,27 @@ func (t *taskState) lastMade(upTo offset) *claim {
 	return nil
 }
 
+// lastInPlaceOf returns the latest committed claim that has followed one, at any remove, or nil. A lineage may have two branches:
+// a step cancels May's room for a replacement, books June, and then May. May's new room has not taken June's place.
+func (t *taskState) lastInPlaceOf(c *claim) *claim {
+	for later := range t.members(t.graph.latestOf(c.at)) {
+		if later.at <= c.at {
+			break
+		}
+		if later.commitSeq != 0 && (c.commitSeq == 0 || t.graph.descends(later.at, c.at)) { // Nothing follows one that was never committed.
+			return later
+		}
+	}
+	return nil
+}
+
+func (g *graph) descends(claim, from offset) bool {
+	for claim > from {
+		claim = g.at(claim).predecessor()
+	}
+	return claim == from
+}
+
 // changesSearched bounds how far back a claim looks for the effect whose place it takes, unless that is listed.
 const changesSearched = 256
 

@@ -23,7 +23,7 @@ const (
 	storedLinks
 	// The step was reopened, and made this claim before. It goes back in the step's own list.
 	linkInherits = storedLinks
-	// The step was handed this follow-up of another step's when it was no longer its sale's last part. Only its failure
+	// The step was handed this follow-up of another step's, or this hold that had gone. Only its failure
 	// concerns the step, so it is not among linkRelies. It shares a stored list with the step's own claims.
 	linkHandedPart = linkMadeEarly
 )

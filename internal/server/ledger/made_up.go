@@ -13,7 +13,7 @@ import (
 // onlyPartlyMadeUp reports whether all that has come in place of a wanted effect is less, and may have been made with no thought of it.
 func (t rulebook) onlyPartlyMadeUp(gone *claim, w want) bool {
 	later := slices.DeleteFunc(t.firstHolders(new(gone.heldSlot()), limits.MaxNeeds), func(c *claim) bool { return c.state != committed || c.at == gone.at })
-	if last := t.lastMade(t.graph.latestOf(gone.at)); last != nil && last.at > gone.at && !hasClaim(later, last) {
+	if last := t.lastInPlaceOf(gone); last != nil && !hasClaim(later, last) {
 		later = append(later, last)
 	}
 	if slices.ContainsFunc(later, func(c *claim) bool { return t.wasMeantFor(gone, c) }) {

@@ -32,6 +32,8 @@ const (
 	laterChange                              // It would claim what a later step has changed this effect of.
 	viewStale                                // These effects were changed or added since its view.
 	priceStale                               // These are its needs now, which may be none, and it was priced on others.
+	differencePaid                           // It would add to this sale what another step has paid with it.
+	notItsOwn                                // It would cancel another step's sale by the first of these. The second names that sale outright.
 	hasSuccessor                             // It would cancel the first of these, whose place the second has taken.
 	mayHaveSuccessor                         // It would cancel this, whose place a call of a lost history may have taken.
 )
@@ -47,6 +49,9 @@ func (x *call) object(s *step, o *objection) *v1.Result {
 	x.waitable = o.waitable()
 	if o.overBook && !x.lingers {
 		x.abandonBook(s)
+	}
+	if o.kind == notItsOwn && s.awaitsRepeat(o.claims[0]) && !x.onlyAsks {
+		x.noteStuck(s, v1.Reason_REASON_CONFLICT, o.claims[0])
 	}
 	if o.kind == laterEffect {
 		x.noteRefusedAsUndone(s)
@@ -81,6 +86,15 @@ func (x *call) wordObjection(s *step, o *objection) *v1.Result {
 			task, s.name, o.laterStep, first)
 	case laterChange:
 		return x.refuseUndone(s, o.claims, "%s/%s may not claim what a later step has changed: %v; to do so, reopen it or use a new step", task, s.name, first)
+	case differencePaid:
+		result := x.refuseStale(s, o)
+		result.GetError().Message += "; another step has since paid for this step's change with it, so leave the call out"
+		return result
+	case notItsOwn:
+		result := x.refuse(v1.Reason_REASON_CONFLICT, o.claims[:1], "%v, and its cancel would take the whole sale, which step %s made; undo only this step's part with a refund or an add, "+
+			"or to cancel all of it, name %s without rollback", first, x.firstPart(first).stepName, o.claims[1].tokenText())
+		result.GetError().Refusal.Advice = "Not cancelled: that would also cancel what an earlier request made. Keep it, or to cancel the whole of it, cancel " + o.claims[1].tokenText() + "."
+		return result
 	case mayHaveSuccessor:
 		return x.refuse(v1.Reason_REASON_CONFLICT, o.claims, "%v, and cannot be cancelled: %s", first, mayBeOvertaken)
 	case hasSuccessor:

@@ -77,6 +77,11 @@ func (t rulebook) owedBookings(r *v1.ClaimRequest, v *claimVerdict) []*claim {
 // knowsPrice reports whether a caller asks for just what the bookings cost as they stand, as a model does that was
 // briefed on them. That money is right whether or not they stay. An amount that was worked out from the needs shows nothing.
 func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
+	return r.Amount != 0 && !v.pricedFromNeeds(r) && r.Amount == t.priceOfBookingsPaid(r, v)
+}
+
+// priceOfBookingsPaid adds up a claim's needs or, for a payment that names none, its step's bookings.
+func (t rulebook) priceOfBookingsPaid(r *v1.ClaimRequest, v *claimVerdict) int64 {
 	bookings, planned := v.needs, int64(0)
 	if paysForAll(r) && len(v.step.claims) <= callsSearched {
 		bookings = t.inheritedHeirs(v.step, false)
@@ -92,7 +97,7 @@ func (t rulebook) knowsPrice(r *v1.ClaimRequest, v *claimVerdict) bool {
 			}
 		}
 	}
-	return r.Amount != 0 && !v.pricedFromNeeds(r) && r.Amount == plus(totalOf(bookings), planned)
+	return plus(totalOf(bookings), planned)
 }
 
 func paysForAll(r *v1.ClaimRequest) bool { return len(r.Needs) == 0 && asksForPayment(r) }

@@ -149,13 +149,13 @@ func (t rulebook) givenBackBeside(sale *claim, bookings []offset) (sum int64) {
 		return !slices.ContainsFunc(bookings, func(own offset) bool { return t.graph.lineageOf(own) == t.graph.lineageOf(booking) })
 	}
 	first := t.graph.original(sale.at)
-	for _, changes := range t.changeLog.byTopic.about(new(sale.heldSlot())) {
-		for _, ch := range since(changes[max(len(changes)-salesSearched, 0):], first) {
-			if !ch.amends || t.graph.original(ch.claim) == first {
-				continue
-			}
-			part := t.claimAt(t.graph.amendmentOf(ch.claim))
-			if part.purpose() != purposeAdd || part.failed() || part.details().own >= 0 {
+	anyTime := sale.heldSlot().atAnyTime()
+	for _, other := range oldestOf(append(t.firstHolders(&anyTime, salesSearched), t.latelyGoneFrom(&anyTime)...), noLimit) {
+		if other.commitSeq == 0 || t.graph.original(other.at) == first {
+			continue
+		}
+		for _, part := range t.partsOf(other) {
+			if part.at < first || part.purpose() != purposeAdd || part.failed() || part.details().own >= 0 {
 				continue
 			}
 			if theirs := t.everNeededBy(t.partsOf(part)); len(theirs) > 0 && !slices.ContainsFunc(theirs, isAnother) {

@@ -39,6 +39,9 @@ func (t rulebook) ruleOnMoney(r *v1.ClaimRequest, v *claimVerdict) claimRuling {
 	}
 	if v.stated != nil { // It is a follow-up.
 		v.stated.currency = currency
+		if ruling := t.ruleOnNeedsOfSale(r, v); ruling != claimGranted {
+			return ruling
+		}
 		return t.ruleOnSumOfNeeds(v.stated.asked, currency, v)
 	}
 	v.atGrant = status{amount: r.Amount}

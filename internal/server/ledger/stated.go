@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -123,10 +124,19 @@ func (t rulebook) uncaptured(effect *claim) bool {
 	return true
 }
 
-// keepsPlan reports whether a part only moves the money of a payment along. Such a part undoes no step, and
-// leaves nothing unfounded.
+// keepsPlan reports whether a part only moves the money of a payment along. Such a part undoes no step, and leaves nothing
+// unfounded. An add does, unless it moves the sale to another slot, or another amount was worked out from the sale's.
 func (t rulebook) keepsPlan(c *claim) bool {
-	return requests.IsFollowUp(c.purpose()) && c.purpose() != purposeAdd && t.isPayment(c)
+	if c.purpose() != purposeAdd {
+		return requests.IsFollowUp(c.purpose()) && t.isPayment(c)
+	}
+	isPriced := func(at offset) bool { return t.claimAt(at).amount != 0 }
+	return t.addsInPlace(c) && !slices.ContainsFunc(t.dependentsOfChain(t.baseOf(c)), isPriced)
+}
+
+// addsInPlace reports whether a part adds to a payment, and leaves its slot as it is. Such parts have keys, so their order does not matter.
+func (t rulebook) addsInPlace(c *claim) bool {
+	return c.purpose() == purposeAdd && t.isPayment(c) && c.heldSlot() == t.baseOf(c).heldSlot()
 }
 
 // failed reports whether a part was made, and its provider has said since that it ended.
@@ -144,12 +154,12 @@ func (c *claim) statedInWords() string {
 	return words
 }
 
-// showPart is nil for a claim that states nothing.
+// showPart is nil for a claim that states nothing, until a cancellation of it has failed.
 func (t presenter) showPart(c *claim) *v1.Part {
-	if c.stated == nil {
+	if c.stated == nil && c.details().failedCancels == 0 {
 		return nil
 	}
-	s, totals := c.stated, c.totals()
+	s, totals := cmp.Or(c.stated, &stated{}), c.totals()
 	part := &v1.Part{
 		Purpose: s.purpose, Stated: s.purpose != unstated, Amount: c.amount, Currency: s.currency, Key: s.key, Sale: t.firstPart(c).tokenText(),
 		Paid: totals.paid, Held: totals.held, ReleasesRest: s.releasesRest, Failed: requests.IsFollowUp(s.purpose) && c.failed(),

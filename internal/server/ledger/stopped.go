@@ -100,7 +100,7 @@ func (x *call) listStoppedStep(s *step, attempt offset, why cause, stuck bool) {
 	switch {
 	case left.died:
 		left.cancellationsLeft = len(x.cancellationsOf(s))
-		x.listAsStopped(s, x.takenFrom(s)...)
+		x.listAsStopped(s, append(x.takenFrom(s), x.leftUnpaidForOthers(s)...)...)
 	case s.unresolved == 0:
 		return
 	}

@@ -82,3 +82,34 @@ func (x *call) listRefusedRetry(s *step, o *objection) {
 		x.droppedStep, x.droppedFor = s, x.dropAsUndone(s, o)
 	}
 }
+
+// leftUnpaidForOthers returns the first bookings that other steps have made since a step began, and that only its failed payment
+// needed. A planner's sub-agents have finished, so nothing else would list their rooms when its card is declined.
+func (t rulebook) leftUnpaidForOthers(s *step) (bookings []*claim) {
+	for i := len(s.claims) - 1; i >= max(len(s.claims)-listedAtDeath, 0) && len(bookings) == 0; i-- {
+		if s.claims[i].state != void || t.graph == nil {
+			continue
+		}
+		payment := t.claimOf(&s.claims[i])
+		if !t.isPayment(payment) {
+			continue
+		}
+		for _, at := range t.partsNeededAtGrant(payment) {
+			if c := t.heir(t.claimAt(at)); at > s.order() && c.stepName != s.name && t.unaccompanied(c) && len(bookings) < listedAtDeath {
+				bookings = append(bookings, c)
+			}
+		}
+	}
+	return bookings
+}
+
+// listIfDelegated is for a cancel that is refused to a step which has failed. If a later step has made the effect during this
+// very attempt, it may have done so for it.
+func (x *call) listIfDelegated(s *step, o *objection) {
+	if o.kind != laterEffect || o.claims[0].at < s.began || !x.unaccompanied(o.claims[0]) {
+		return
+	}
+	if slices.ContainsFunc(s.claims, func(e stepClaim) bool { return e.state == void }) || len(x.missing(x.requiredBy(s.began))) > 0 {
+		x.droppedStep, x.droppedFor = s, append(x.droppedFor, o.claims[0])
+	}
+}

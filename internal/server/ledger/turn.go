@@ -160,13 +160,16 @@ func (u *turn) judge(c *turnCall) {
 		return
 	}
 	if c.Cancel != "" {
-		effect = u.partToCancel(effect)
+		if sale := u.heir(effect); !u.dry.removes(sale) && !u.goesWithNeeds(&plannedSale{standing: sale}) {
+			v.objection = u.objectionToUndoing(u.step, effect, false)
+		}
+		effect = u.partToCancel(u.step, effect)
 		if p := u.onlyFollowedUp(func(sale *claim) bool { return sale.at == effect.at }); p != nil {
 			u.dry.forgetFollowUps(p, true)
 		}
 	}
 	v.base, v.others = effect, []*claim{effect}
-	if c.Cancel != "" {
+	if c.Cancel != "" && v.objection == nil {
 		v.objection = u.objectionToCancel(u.step, effect, u.seen, u.dry.cancelsNeedOf(u.rulebook, effect))
 	}
 	switch {

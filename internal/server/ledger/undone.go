@@ -28,38 +28,6 @@ func (t rulebook) leavingEffects(s *step) (leaving []*claim) {
 	return oldestOf(leaving, limits.MaxRefusalClaims)
 }
 
-// lostEffects returns the first effects that a finished step counts on, and that others have cancelled.
-func (t rulebook) lostEffects(s *step) (lost []*claim) {
-	for _, at := range s.linked(linkRelies) {
-		c := t.claimAt(at)
-		for c.state == amended && !t.failedForGood(c) && (!c.flags.has(flagChanged) || t.successorOf(c).stepName == s.name) {
-			c = t.successorOf(c)
-		}
-		if t.isLostTo(s, c) && !hasClaim(lost, c) {
-			lost = append(lost, c)
-		}
-		if len(lost) == limits.MaxRefusalClaims {
-			break
-		}
-	}
-	if len(lost) == 0 {
-		return t.partsFailedSince(s)
-	}
-	return lost
-}
-
-// isLostTo reports whether an effect that a finished step counts on makes its result untrue.
-func (t rulebook) isLostTo(s *step, c *claim) bool {
-	if last := t.lastChangeOf(c); last != nil && last.at < s.result {
-		return false // Its Finish passed, so its caller had been told of that change, or had asked for it.
-	}
-	if c.state == compensated && t.cancellerOf(c) == s.name {
-		return false // The step itself did without it.
-	}
-	failedInPart := c.flags.has(flagDisputed) || c.halfCancelled() && t.cancellerOf(c) != s.name || c.flags.has(flagEnded) && t.committedAmendment(c) && (c.purpose() == unstated || s.hasLink(linkRelies, c.at))
-	return failedInPart || c.gone() && (c.state != duplicate || t.cancellerOf(c) != s.name)
-}
-
 // cancellerOf names the step that began to cancel a claim. It is empty if none has.
 func (t *taskState) cancellerOf(c *claim) string {
 	if c.cancelledBy == 0 {
@@ -134,7 +102,7 @@ func (t rulebook) claimsOfFinished(s *step) (own []offset) {
 			own = append(own, at)
 		}
 	}
-	own = append(own, s.linked(linkMadeEarly)...)
+	own = append(own, t.earlyClaims(s)...)
 	for c := range t.activeClaims(1<<stray|1<<duplicate, oldestFirst) { // One that had gone at the finish may have turned up since.
 		if c.stepName == s.name {
 			own = append(own, c.at)

@@ -153,6 +153,8 @@ func (t rulebook) unfoundedUnseen(c *claim, s *step, v view) bool {
 		return !v.knowsWorkOf(c.blamed, s, t.stepNameOf(c.blamed) == s.name) && !t.inheritedSeenLoss(c, s, v)
 	case c.ends.has(endBaseLost):
 		return t.lostUnseenBase(c, s, v)
+	case requests.IsFollowUp(c.purpose()) && c.stated.key != "": // It is one of several, and another is to pay for a new booking.
+		return false
 	}
 	for effect := range t.namedByNeeds(c) {
 		if effect.commitSeq != 0 && !t.hasBase(c.at, effect) && !t.hasSeen(v, s, effect) {
