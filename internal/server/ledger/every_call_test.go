@@ -31,6 +31,7 @@ type move struct {
 	members []*move // It is a batch of these.
 
 	plain   bool     // Its provider has no check. A call in doubt is assumed, and an effect that is left out is kept.
+	paysFor *v1.Need // The rooms that it needs, if it names them by itself.
 	after   *v1.Need // It must come after this.
 	outside bool     // It refunds a sale that was made outside the ledger.
 
@@ -70,7 +71,7 @@ type moveSlot struct {
 	from          int64
 }
 
-// parseMove reads "KIND cancel", "KIND clean-up", "KIND cancel-named", or "KIND[:SUBJECT] PURPOSE REQUEST AMOUNT IF_DIFFERS [OPTION...]", or "batch CALL + CALL".
+// parseMove reads "KIND cancel", "KIND clean-up", "KIND cancel-named", "KIND roll-back", or "KIND[:SUBJECT] PURPOSE REQUEST AMOUNT IF_DIFFERS [OPTION...]", or "batch CALL + CALL".
 func parseMove(line string) *move {
 	if line, isBatch := strings.CutPrefix(line, "batch "); isBatch {
 		members := parseMoves(strings.Split(line, " + ")...)
@@ -82,7 +83,7 @@ func parseMove(line string) *move {
 		subject = "ann"
 	}
 	if len(w) == 2 {
-		m := &move{name: w[1] + " " + w[0], kind: kind, subject: subject, cancels: true, cleansUp: w[1] == "clean-up"}
+		m := &move{name: w[1] + " " + w[0], kind: kind, subject: subject, cancels: true, cleansUp: w[1] == "clean-up", rollback: w[1] == "roll-back"}
 		if w[1] == "cancel-named" {
 			m.names = new(m.slot())
 		}
@@ -95,11 +96,13 @@ func parseMove(line string) *move {
 		ifDiffers: v1.IfDiffers(v1.IfDiffers_value["IF_DIFFERS_"+strings.ToUpper(w[4])]),
 	}
 	m.amount, _ = strconv.ParseInt(w[3], 10, 64)
-	flags := map[string]*bool{"on-loss": &m.onLoss, "card": &m.card, "budget": &m.budget, "exclusive": &m.exclusive, "as-its-sale": &m.asItsSale, "looked-up": &m.looksUp, "plain": &m.plain, "outside": &m.outside}
+	flags := map[string]*bool{"on-loss": &m.onLoss, "card": &m.card, "budget": &m.budget, "exclusive": &m.exclusive, "as-its-sale": &m.asItsSale, "looked-up": &m.looksUp, "plain": &m.plain, "outside": &m.outside, "rollback": &m.rollback}
 	for _, option := range w[5:] {
 		if earlier, isOrder := strings.CutPrefix(option, "after="); isOrder {
 			kind, key, _ := strings.Cut(earlier, "#")
 			m.after = &v1.Need{Intent: &v1.Intent{Kind: kind}, Key: key}
+		} else if guest, paysFor := strings.CutPrefix(option, "for="); paysFor {
+			m.paysFor = &v1.Need{Intent: &v1.Intent{Kind: "room", Subject: guest}}
 		} else if how, subject, names := strings.Cut(option, "="); names {
 			m.names, m.how = &moveSlot{kind: kind, subject: subject}, map[string]v1.Succession{"replaces": v1.Succession_SUCCESSION_REPLACE, "swaps": v1.Succession_SUCCESSION_SWAP}[how]
 		} else {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	v1 "intentledger/api/intentledger/v1"
 )
@@ -128,6 +129,7 @@ func (a *worker) finish() {
 func (a *worker) end() {
 	switch a.note(a.ended); a.ended {
 	case finishes:
+		a.done[a.ref.Step] = true
 		return
 	case raises, givesUp:
 		a.ask(&v1.ReleaseRequest{Attempt: a.ref})
@@ -167,6 +169,10 @@ func (a *worker) cancel(m *move) answer {
 	}
 	r := &v1.ResolveRequest{Attempt: a.ref, Token: token, Resolution: v1.Resolution_RESOLUTION_CANCEL, Seq: a.nextSeq(), Rollback: m.rollback}
 	result := a.ask(r)
+	if _, sale, names := strings.Cut(result.GetError().GetMessage(), "to cancel all of it, name "); names && !m.rollback {
+		r.Token, _, _ = strings.Cut(sale, " ") // The program means the whole sale.
+		result = a.ask(r)
+	}
 	if result.GetError().GetRefusal().GetMayPass() {
 		result = a.ask(r)
 	}
@@ -268,7 +274,7 @@ func (a *worker) requestFor(m *move) *v1.ClaimRequest {
 	if m.purpose != v1.Purpose_PURPOSE_UNSPECIFIED {
 		r.Terms = &v1.Terms{Purpose: m.purpose, Currency: "usd"}
 	}
-	if m.purpose == v1.Purpose_PURPOSE_ADD || m.purpose == v1.Purpose_PURPOSE_REFUND {
+	if m.purpose == v1.Purpose_PURPOSE_ADD || m.purpose == v1.Purpose_PURPOSE_REFUND || m.purpose == v1.Purpose_PURPOSE_CAPTURE && m.paysFor != nil {
 		r.Terms.Key = m.what
 	}
 	if m.plain {
@@ -280,7 +286,9 @@ func (a *worker) requestFor(m *move) *v1.ClaimRequest {
 	if m.outside {
 		r.OutsideSale = &v1.OutsideSale{Receipt: []byte("outside"), Amount: paidOutside}
 	}
-	if m.priced {
+	if m.paysFor != nil {
+		r.Needs = []*v1.Need{m.paysFor.CloneVT()}
+	} else if m.priced {
 		r.Needs = []*v1.Need{{Intent: &v1.Intent{Kind: "room"}}}
 	}
 	if r.Budget, r.Exclusive = when(m.budget, "trip"), m.exclusive; m.card {
