@@ -191,5 +191,8 @@ func (l *leadership) status() *v1.StatusResponse {
 			})
 		}
 	}
+	for p, lasted := range l.tracker.Outages(l.host.Now()) {
+		status.Providers = append(status.Providers, &v1.ProviderStatus{Namespace: p.Namespace, Name: p.Name, OutageMs: uint64(max(lasted.Milliseconds(), 1))})
+	}
 	return status
 }
