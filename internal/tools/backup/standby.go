@@ -13,6 +13,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/standby"
+	"intentledger/internal/server/wire"
 	"intentledger/internal/tools/apiclient"
 )
 
@@ -79,10 +80,19 @@ func (s *Standby) copyCatalog(ctx context.Context, c catalogCopy) error {
 	if found.Level < c.level {
 		return fmt.Errorf("the first cluster is at level %d, and the standby at level %d; upgrade the standby", c.level, found.Level)
 	}
-	_, err = call(ctx, s.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.CopyCatalogResponse, error) {
-		return client.Standby.CopyCatalog(ctx, &v1.CopyCatalogRequest{Cluster: s.id, Catalog: c.content, Version: c.version})
-	})
-	return err
+	parts := []*v1.CopyCatalogRequest{{Cluster: s.id, Catalog: c.content, Version: c.version}}
+	if found.Level >= wire.EvidenceLevel && c.version > found.Origin.GetCatalogVersion() && directory.CheckContinues(found.Catalog, c.content) == nil {
+		parts = directory.CatalogParts(found.Catalog, parts[0])
+	}
+	for _, part := range parts {
+		_, err = call(ctx, s.cluster, directory.Group, func(ctx context.Context, client *apiclient.Client) (*v1.CopyCatalogResponse, error) {
+			return client.Standby.CopyCatalog(ctx, part)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // describe reads the directory, and learns of its members.
