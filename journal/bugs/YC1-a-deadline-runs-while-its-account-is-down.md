@@ -4,9 +4,10 @@ Status: fixed.
 
 A model tester killed two nodes of five for 20 s. 4 trips of 24, whose own partitions served and whose cards' did not, were refused each try until their deadlines cancelled their rooms. Another found the same with a held partition, and with a recount (YO2).
 
-**Cause.** Time served is counted for the task's partition alone, and such a refusal left no trace.
+**Cause.** Time served was counted for the task's partition alone.
 
-**Fix.** The refusal notes that the deadline is spared, so it lists the task and cancels nothing. Putting it off would need the length of the outage, which the task's leader does not know, and a new fact.
-A refusal because two clocks disagree on an account's period does not pass through the task, and is not covered. Time served stops for that unless every node has been heard.
+**Fix.** A partition serves no time from when an account leaves a claim unanswered until 10 s later. So an account's outage puts deadlines and retention off in each partition that asks it.
 
-**Test.** `TestADeadlineCancelsNothingIfAnAccountCouldNotAnswer`.
+A first fix had the refusal note in the task that its deadline was spared. Both testers broke that at once: a claim with `wait_ms` waits at the silent account, and is refused only after the deadline. It also left to a person what should only have been put off.
+
+**Test.** `TestNoTimeIsServedWhileAClaimWaitsForASilentAccount`.

@@ -60,6 +60,8 @@ type Host interface {
 	KeepStarts(namespace, name string, starts []*wire.PeriodStart)
 	// Fetch runs read beside the loop, and then done on it.
 	Fetch(read, done func())
+	// Unanswered hears that an account has said neither yes nor no to a claim, since it is out of reach or being counted again.
+	Unanswered()
 	// WantEntry has an entry judged soon, and WantCheckpoint has a checkpoint written.
 	WantEntry()
 	WantCheckpoint()

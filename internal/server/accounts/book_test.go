@@ -56,6 +56,8 @@ func (p *lone) Fetch(read, done func()) { read(); done() }
 func (p *lone) WantEntry()              {}
 func (p *lone) WantCheckpoint()         {}
 
+func (p *lone) Unanswered() {}
+
 func (p *lone) Counts() *tally.AccountCounts { return &p.counts }
 
 func (p *lone) Send(_ uint32, mail *wire.AccountMail, done func(*wire.AccountMailReply)) {

@@ -210,6 +210,9 @@ func (p *Petition) askHolder() {
 // weighNo ends the asking, or has it go on after a pause.
 func (p *Petition) weighNo() {
 	now, until, no := p.teller.host.Now(), p.deadline, p.No
+	if no.Because == wire.NoBecause_NO_BECAUSE_UNSPECIFIED || no.Because == wire.NoBecause_NO_BECAUSE_RECOUNTING {
+		p.teller.host.Unanswered()
+	}
 	holderIsGranted := no.HolderState != v1.ClaimState_CLAIM_STATE_UNSPECIFIED
 	if holderIsGranted {
 		until = p.waitUntil

@@ -37,9 +37,6 @@ func (a *accountVerdict) reason() v1.Reason {
 // refuseAtAccount words claimStoppedByAccount.
 func (x *call) refuseAtAccount(v *claimVerdict) *v1.Result {
 	ask, no := v.accounts.refused, v.accounts.no
-	if no != nil && v.accounts.unanswered() {
-		x.spareFromDeadline()
-	}
 	switch {
 	case !x.answer:
 		return nil

@@ -103,15 +103,7 @@ func (x *call) noteDue(missed, spared bool, effectsLeft uint64) {
 func (x *call) passDeadline(seen *wire.SeenTime) {
 	at := x.dueAtMs()
 	if at != 0 && x.unixMs >= at && !x.env.Held && (seen == nil || seen.NowMs >= at && clock.PassedMs(seen, x.due.SetAtMs) >= at-x.due.SetAtMs) {
-		x.noteDue(false, x.due.Spared || x.due.Deadline.Otherwise != v1.Overdue_OVERDUE_CANCEL, 0)
-	}
-}
-
-// spareFromDeadline follows a claim that the ledger could not judge, since an account's partition did not serve. The task's own
-// has served meanwhile, and nobody knows how much time its workers have lost. So its deadline will only list it.
-func (x *call) spareFromDeadline() {
-	if d := x.due; d.GetDeadline().GetOtherwise() == v1.Overdue_OVERDUE_CANCEL && !d.Spared && x.closure == nil {
-		x.note(0, 0, &wire.Note{Due: &wire.Due{Passed: d.Passed, Missed: d.Missed, Spared: true, EffectsLeft: d.EffectsLeft}})
+		x.noteDue(false, x.due.Deadline.Otherwise != v1.Overdue_OVERDUE_CANCEL, 0)
 	}
 }
 
@@ -186,8 +178,9 @@ func (x *call) listIfOverdue(c *claim) {
 	}
 }
 
-// mayYetCome reports whether a call for an intent has no result yet, a person has yet to say whether it stands, or a live
-// attempt is halfway: between a hold and its capture, or a cancellation and the call that is to take its place.
+// mayYetCome reports whether a call for an intent has no result yet, or a person has yet to say whether it stands.
+// So it does if a live attempt is halfway, as between a hold and its capture. And a task that had paid in time, and whose step
+// then took that payment back, is in the middle of a change, however long its worker is dead or its next step takes.
 func (t rulebook) mayYetCome(intent *v1.Intent) bool {
 	wanted := slotOf(intent)
 	holders := t.firstHolders(&wanted, limits.MaxNeeds) // If there are more, any of the rest may be such a call.
@@ -196,7 +189,8 @@ func (t rulebook) mayYetCome(intent *v1.Intent) bool {
 			t.uncaptured(c) && t.stepOf(t.attemptOf(t.firstPart(c).at)).live()
 	}
 	madeAnew := func(c *claim) bool {
-		return c.want != notWanted && c.cancelledBy != 0 && t.stepOf(c.cancelledBy).live()
+		hadPaid := c.commitSeq != 0 && !t.uncaptured(c) && !t.awaitsResult(c)
+		return c.cancelledBy != 0 && (hadPaid || c.want != notWanted && t.stepOf(c.cancelledBy).live())
 	}
 	return len(holders) == limits.MaxNeeds || slices.ContainsFunc(holders, undecided) || slices.ContainsFunc(t.lostIn(&wanted), madeAnew) ||
 		slices.ContainsFunc(t.latelyGoneFrom(&wanted), madeAnew)

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -127,24 +128,22 @@ func TestADeadlineWaitsForALiveStepToCaptureItsHold(t *testing.T) {
 	}
 }
 
-func TestADeadlineCancelsNothingIfAnAccountCouldNotAnswer(t *testing.T) {
+func TestADeadlineOnlyListsATripThatWasPaidBeforeAChange(t *testing.T) {
 	t.Parallel()
-	for because, closed := range map[wire.NoBecause]bool{
-		wire.NoBecause_NO_BECAUSE_UNSPECIFIED: false, wire.NoBecause_NO_BECAUSE_RECOUNTING: false, wire.NoBecause_NO_BECAUSE_UNKNOWN: true,
+	for name, change := range map[string][]string{
+		"its worker dies":            {"expire change/1"},
+		"another step is to capture": {"claim change/1 H payment for=hold amount=450 replaces=P", "commit change/1 H finish"},
 	} {
 		s := newScript(newReplica(t, nil))
-		for _, line := range []string{"set requires=payment within=1000 or-cancel", "begin book a", "claim book/1 R hotel", "commit book/1 R finish"} {
+		for _, line := range slices.Concat([]string{
+			"set requires=payment within=1000 or-cancel", "begin book a", "claim book/1 R hotel", "commit book/1 R",
+			"claim book/1 P payment for=charge amount=300", "commit book/1 P finish",
+			"begin change a", "claim change/1 H payment for=hold amount=450 replaces=P", "finding P CANCELLED",
+		}, change, []string{"upkeep later=1000"}) {
 			s.play("%s", line)
 		}
-		charge := &v1.ClaimRequest{
-			Attempt: s.begin("pay", "a").Attempt, ClaimId: "P", Provider: "bank", Intent: &v1.Intent{Kind: "payment"}, Amount: 300,
-			Terms: &v1.Terms{Purpose: v1.Purpose_PURPOSE_CHARGE, Currency: "usd"}, Accounts: []string{"card"},
-		}
-		s.env.Accounts.Answer = &ledger.AccountAnswer{Asks: s.Apply(command(t, charge), s.nowMs, true).Asks, No: &wire.AccountNo{Because: because}}
-		s.run(charge)
-		s.env.Accounts.Answer = nil
-		if s.play("upkeep later=1000"); s.Closed() != closed || len(s.getTask().Open) != 1 {
-			t.Errorf("after %v the task is closed: %v, and lists %v", because, s.Closed(), s.getTask().Open)
+		if s.Closed() || len(s.getTask().Overdue) == 0 {
+			t.Errorf("if %s, the task is closed: %v, and lacks %v", name, s.Closed(), s.getTask().Overdue)
 		}
 	}
 }

@@ -116,12 +116,16 @@ func (d *accountDesk) afterApply(v *verdict) {
 		d.endPetition(q)
 	}
 	if slices.ContainsFunc(v.outcome.Asks, d.cannotDate) {
+		d.Unanswered()
 		v.outcome.Asks, v.outcome.Blocked, v.outcome.Result = nil, false, wire.Errorf(connect.CodeUnavailable, clocksDisagree)
 	}
 	if v.outcome.Asks != nil && q.Owner != nil {
 		d.asking[q] = d.Ask(task.Key(), v.outcome.Asks, task.HeldAt, q.WaitUntil)
 	}
 }
+
+// Unanswered implements accounts.Host. It stops the time served, or a deadline would cancel a trip that was not let pay.
+func (d *accountDesk) Unanswered() { d.p.lead.service.unansweredUntil = d.p.host.Now() + asksAgainWithin }
 
 const clocksDisagree = "the nodes' clocks disagree, so the ledger cannot tell which period of an account this counts in; " +
 	"set the wrong clock right, or start another node"

@@ -15,7 +15,7 @@ import (
 )
 
 // Deadlines and retention periods count only the time in which the task's partition served: it had a leader that could
-// commit, was neither held, sealed nor a standby, and took its workers' keys.
+// commit, was neither held, sealed nor a standby, took its workers' keys, and got answers from the accounts that it asked.
 // The leader logs a record of that time, so the record is replicated,
 // copied and lost together with the tasks. Time that no leader has logged counts for nothing.
 
@@ -26,6 +26,8 @@ const (
 	longestUnrecorded = time.Minute
 	// A partition whose entry has waited this long for its commit does not serve.
 	longestCommit = 2 * time.Second
+	// A worker whose claim could not be judged is back within this time, with the SDKs' pauses.
+	asksAgainWithin = 10 * time.Second
 )
 
 // The key of the record ends with the partition's number, since a salvage reads records apart from their partitions.
@@ -59,6 +61,8 @@ type service struct {
 	suspendedUntilMs int64
 	expiriesMs       []int64
 	shutOut          bool
+	// Until then a worker may be waiting for an account in another partition, which has not answered.
+	unansweredUntil time.Duration
 }
 
 func (p *Partition) loadServed(record []byte) {
@@ -88,7 +92,7 @@ func (l *leadership) serves() bool {
 	return !l.dormant && !l.tasks.Env.Held && !l.holdChanging() && !l.service.shutOut
 }
 
-// watchShutOut stops the count while workers may wait for the ledger to trust their keys, or its clocks.
+// watchShutOut stops the count while workers may wait for the ledger to trust their keys or its clocks, or to reach an account.
 func (l *leadership) watchShutOut() {
 	s := &l.service
 	if d := l.host.Directory(); d != s.directory {
@@ -98,7 +102,7 @@ func (l *leadership) watchShutOut() {
 		s.countedUntil = l.host.Now()
 	}
 	doubt := l.host.ClockDoubt()
-	s.shutOut = l.host.UnixMs() < s.suspendedUntilMs || l.host.DistrustsKeys() || doubt != clock.Doubt{} && (!doubt.Lasting || l.doubtsAnExpiry())
+	s.shutOut = l.host.Now() < s.unansweredUntil || l.host.UnixMs() < s.suspendedUntilMs || l.host.DistrustsKeys() || doubt != clock.Doubt{} && (!doubt.Lasting || l.doubtsAnExpiry())
 }
 
 // doubtsAnExpiry reports that a key is refused because it has expired by one clock, though not by the one that periods go by.
