@@ -19,7 +19,7 @@ It needs the manifest only to find large values. The parities still mend what th
 ## Decisions
 
 - **Which entries of the logs count.** Those of the log that would win an election, and those that any log knows to be committed. I first took only the winner's where logs differ. A test then passed by luck, and failed
-  on its second run: an acknowledged booking of a history that had been given up was dropped in silence. Now the two disagree, and the task is closed with [the one that has more effects](bugs/YO1-a-salvage-drops-what-every-copy-has.md).
+  on its second run: an acknowledged booking of a history that had been given up was dropped in silence. Now the two disagree, and the task is closed with [the one that has the later call](bugs/YO1-a-salvage-drops-what-every-copy-has.md).
 - **A task with a gap is closed, not erased and not left open.** A tombstone would lose the part before the gap. An open task would let a retry book again. A close needs no new fact.
 - **A lost value still has its key and its length,** so a task whose last chunk is lost everywhere is named. A lost block of keys names nothing. The command then gives the share of names for which no folder is sound.
 - **Commands of format 1** are judged from the highest mark on, by the frozen rules.

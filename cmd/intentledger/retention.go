@@ -87,7 +87,7 @@ func runRetentionSet(ctx context.Context, args []string) error {
 	return node.with(ctx, func(ctx context.Context, client *apiclient.Client) error {
 		current, err := getRetention(ctx, client)
 		wanted.Spans = restate(current.GetRetention().GetSpans(), wanted.Spans)
-		if err == nil && length > 0 {
+		if err == nil && length > 0 && (!*yes || !erasesLess(wanted, current.Retention)) { // A preview needs every partition.
 			err = previewRetention(ctx, client, wanted)
 		}
 		if err != nil {
@@ -105,6 +105,11 @@ func runRetentionSet(ctx context.Context, args []string) error {
 		fmt.Println(describeRetention(wanted))
 		return nil
 	})
+}
+
+// erasesLess reports whether a period is only a longer form of the present one.
+func erasesLess(wanted, present *v1.Retention) bool {
+	return present.GetPeriodMs() != 0 && wanted.PeriodMs >= present.PeriodMs && slices.EqualFunc(wanted.Spans, present.Spans, (*v1.KindUnit).EqualVT)
 }
 
 // restate keeps the units that a change does not name. Without its unit, a slot may pass for time, and its task be erased.

@@ -6,6 +6,6 @@ A model tester salvaged six folders and a backup, after a partial loss and its h
 
 **Cause.** The hold had fenced attempts that the backup saw finish, so the copies disagreed. The history was cut where the disagreeing piece began, which was its start.
 
-**Fix.** Both histories are followed to their ends, and the one with more effects is kept. The task is still closed and named.
+**Fix.** Both histories are followed to their ends, and [one is kept](YO8-a-salvage-prefers-the-history-that-was-given-up.md). The task is still closed and named.
 
-**Test.** `TestOfTwoCopiesThatDisagreeTheOneWithMoreEffectsIsKept`.
+**Test.** `TestOfTwoCopiesThatDisagreeTheOneWithTheLastCallIsKept`.

@@ -75,9 +75,7 @@ func TestAReleaseWaitsForSilentNodesAndPassesOverTheirPartitions(t *testing.T) {
 	s := newSite(t, localcluster.Options{Nodes: 3, Partitions: 3, Empty: true})
 	_, err := s.api.Init(t.Context(), &v1.InitRequest{Partitions: 3, Replicas: 1})
 	must(t, errors.Join(err, s.WaitServing(t.Context())))
-	status := read(t, s.api.Admin.Status, &v1.StatusRequest{})
-	keeper := status.Nodes[slices.IndexFunc(status.Nodes, func(n *v1.NodeStatus) bool { return n.Member.Id == status.Directory.Leader })].Member.Name
-	away := s.Nodes[1+slices.IndexFunc(s.Nodes[1:], func(n *localcluster.Node) bool { return n.Name != keeper })]
+	away := s.withoutTheDirectory()
 	for _, node := range s.Nodes {
 		node.Argv = append(node.Argv, "--restored")
 		s.rebootOn(node, "")

@@ -70,9 +70,7 @@ func TestABackupHoldsEachPartitionThatLostWritesWhicheverIsDown(t *testing.T) {
 	t.Parallel()
 	s, dir := newSite(t, localcluster.Options{Nodes: 3, Partitions: 3, Replicas: 1}), t.TempDir()
 	s.awaitWhole()
-	status := read(t, s.api.Admin.Status, &v1.StatusRequest{})
-	keeper := status.Nodes[slices.IndexFunc(status.Nodes, func(n *v1.NodeStatus) bool { return n.Member.Id == status.Directory.Leader })].Member.Name
-	late := s.Nodes[1+slices.IndexFunc(s.Nodes[1:], func(n *localcluster.Node) bool { return n.Name != keeper })]
+	late := s.withoutTheDirectory()
 	s.onAll((*localcluster.Node).Terminate)
 	copies := map[*localcluster.Node]string{}
 	for _, node := range s.Nodes {
@@ -100,4 +98,20 @@ func TestABackupHoldsEachPartitionThatLostWritesWhicheverIsDown(t *testing.T) {
 	s.awaitWhole()
 	s.start("backup", "--to", dir).want(1, "It is now held")
 	wantHeld(0)
+}
+
+func TestARetentionPeriodIsLengthenedWhileAPartitionIsDown(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localcluster.Options{Nodes: 3, Partitions: 3, Replicas: 1})
+	s.awaitWhole()
+	s.start("retention set", "1h", "--yes").want(0)
+	must(t, s.withoutTheDirectory().Kill())
+	s.start("retention set", "90d", "--yes", "--timeout", "20s").want(0)
+}
+
+// withoutTheDirectory returns a node, other than the first, of a cluster whose groups have one replica each.
+func (s *site) withoutTheDirectory() *localcluster.Node {
+	status := read(s.t, s.api.Admin.Status, &v1.StatusRequest{})
+	keeper := status.Nodes[slices.IndexFunc(status.Nodes, func(n *v1.NodeStatus) bool { return n.Member.Id == status.Directory.Leader })].Member.Name
+	return s.Nodes[1+slices.IndexFunc(s.Nodes[1:], func(n *localcluster.Node) bool { return n.Name != keeper })]
 }

@@ -17,6 +17,9 @@ import (
 // statesPerPeriod bounds the manifest's size, whatever the period.
 const statesPerPeriod = 30
 
+// The partitions' times are this close, unless one is down. The backup's time then stands still, while the others' writes are saved.
+const usualSpread = 4 * saveEvery
+
 // A State is a manifest as it was at a time. It lists no states itself, and is signed like any other.
 type State struct {
 	Time     time.Time `json:"time"`
@@ -58,9 +61,9 @@ func (f *Folder) CheckState(state State) error {
 // It reports whether the manifest's signature covers that state. If not, Verify it again.
 func (f *Folder) Rewind(to time.Time) (covered bool, err error) {
 	m := f.Manifest()
-	oldest := m.Time
+	oldest, isEarlyEnough := m.Time, !m.Time.After(to) && !slices.ContainsFunc(m.Partitions, func(p Partition) bool { return p.Time.Sub(to) > usualSpread })
 	for _, state := range slices.Backward(f.States()) {
-		if !m.Time.After(to) && !state.Time.After(m.Time) {
+		if isEarlyEnough && !state.Time.After(m.Time) {
 			break
 		}
 		if oldest = state.Time; !oldest.After(to) {
@@ -69,8 +72,11 @@ func (f *Folder) Rewind(to time.Time) (covered bool, err error) {
 			return state.Manifest.Digest != digest{}, err
 		}
 	}
-	if !m.Time.After(to) {
+	switch {
+	case isEarlyEnough:
 		return true, nil
+	case !oldest.After(to):
+		return false, fmt.Errorf("%s has writes from after that time, and keeps no earlier state; leave --at out to take them", f.store)
 	}
 	return false, fmt.Errorf("%s has no state that old; its oldest is of %s", f.store, oldest.Format(time.RFC3339Nano))
 }

@@ -60,3 +60,17 @@ func TestABucketsFileStaysForItsReadersAndUntilTheRunIsTheWriter(t *testing.T) {
 	must(t, file.Close())
 	wantDue(true, "old", "open", "young")
 }
+
+// While one partition is down the backup's time stands still, and the others' writes are saved.
+func TestRewindPassesOverAManifestWithLaterWrites(t *testing.T) {
+	f, began := newFolder(t), time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	f.Keep(time.Hour)
+	must(t, f.update(func(m *Manifest) { m.Time = began }))
+	task, _ := begun("trip", "hotel")
+	addFile(t, f, task)
+	must(t, f.update(func(m *Manifest) { m.Partitions[0].Time = began.Add(time.Minute) }))
+	_, err := f.Rewind(began.Add(10 * time.Second))
+	if must(t, err); len(histories(t, f)) != 0 {
+		t.Error("it has a task that may be from after that time")
+	}
+}

@@ -2,8 +2,10 @@ package backup
 
 import (
 	"bytes"
+	"slices"
 
 	"intentledger/internal/server/facts"
+	"intentledger/internal/server/ledger"
 )
 
 // A partition that has lost writes goes on otherwise: its hold fences an attempt where the backup has that attempt's payment.
@@ -29,16 +31,26 @@ func (t *joinedTask) extendOneCopy(piece facts.Change) {
 	}
 }
 
-// keepBetterCopy follows the last piece. Both copies have all that they agree on, and the better has more effects.
+// keepBetterCopy follows the last piece. Both copies have all that they agree on, and the better has the later call.
+// That is the backup's while the partition is held, and the partition's once it has been reconciled or released.
 func (t *joinedTask) keepBetterCopy() {
-	effects := func(history []byte) int {
-		var check historyCheck
-		if check.add(facts.Change{Namespace: t.key.Namespace, Task: t.key.Name, Facts: history}) != nil {
-			return -1
-		}
-		return int(check.task.Describe().Effects)
-	}
-	if t.rival != nil && effects(t.rival) > effects(t.history) {
+	if t.rival != nil && slices.Compare(rankOf(t.key, t.rival), rankOf(t.key, t.history)) > 0 {
 		t.history = t.rival
 	}
+}
+
+// rankOf gives the time of a history's last grant or commit, and how many of those it has. It is nil if the history makes no sense.
+func rankOf(key ledger.Key, history []byte) []int64 {
+	if new(historyCheck).add(facts.Change{Namespace: key.Namespace, Task: key.Name, Facts: history}) != nil {
+		return nil
+	}
+	env, rank := &ledger.Env{}, []int64{0, 0}
+	task := ledger.New(env, key)
+	for _, fact := range ledger.CutFacts(0, history, 1) {
+		_ = task.Follow(task.End(), fact) // It has just been checked.
+		if now := task.Describe(); int64(now.Claims+now.Effects) > rank[1] {
+			rank = []int64{env.FollowedMs, int64(now.Claims + now.Effects)}
+		}
+	}
+	return rank
 }

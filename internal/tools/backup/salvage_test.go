@@ -67,13 +67,13 @@ func TestATaskIsWholeIfEachByteHasACopyAndIsClosedIfNot(t *testing.T) {
 }
 
 // A partition lost a trip's flight, and its hold then fenced the attempt. The backup has the flight.
-func TestOfTwoCopiesThatDisagreeTheOneWithMoreEffectsIsKept(t *testing.T) {
+func TestOfTwoCopiesThatDisagreeTheOneWithTheLastCallIsKept(t *testing.T) {
 	key := ledger.Key{Namespace: "n", Name: "trip"}
 	historyWith := func(kinds ...string) (pieces []facts.Change) {
-		task := ledger.New(&ledger.Env{Level: release.Level}, key)
+		task, nowMs := ledger.New(&ledger.Env{Level: release.Level}, key), int64(1)
 		apply := func(request any) *v1.Result {
 			from := task.End()
-			result := task.Apply(wire.ForOp(key.Namespace, wire.OpOf(request)), 1, true).Result
+			result := task.Apply(wire.ForOp(key.Namespace, wire.OpOf(request)), nowMs, true).Result
 			if result.GetError() != nil {
 				t.Fatal(result)
 			}
@@ -82,6 +82,9 @@ func TestOfTwoCopiesThatDisagreeTheOneWithMoreEffectsIsKept(t *testing.T) {
 		}
 		attempt := apply(&v1.BeginRequest{Task: key.Name, Step: "book", AttemptId: "a", LeaseMs: 1000}).GetBegin().Attempt
 		for _, kind := range kinds {
+			if kind == "later" {
+				nowMs = 1000
+			}
 			token := apply(&v1.ClaimRequest{Attempt: attempt, ClaimId: kind, Provider: "p", Intent: &v1.Intent{Kind: kind}}).GetClaim().Claim.Token
 			apply(&v1.CommitRequest{Attempt: attempt, Token: token})
 		}
@@ -98,6 +101,7 @@ func TestOfTwoCopiesThatDisagreeTheOneWithMoreEffectsIsKept(t *testing.T) {
 		"the held one first": {whole(historyWith("room")), whole(historyWith("room", "flight"))},
 		"the backup first":   {whole(historyWith("room", "flight")), whole(historyWith("room"))},
 		"in pieces":          {historyWith("room"), historyWith("room", "flight")},
+		"after the release":  {whole(historyWith("room", "later")), whole(historyWith("room", "flight", "car"))},
 	} {
 		s := &salvager{ctx: t.Context(), progress: &Progress{}, scratch: newFolder(t), directory: &wire.Directory{Level: release.Level}}
 		pieces, to := pieceBuffer{to: s.scratch}, newFolder(t)
