@@ -135,17 +135,37 @@ func TestAnImportAnswersItsRetryAndBlocksNothing(t *testing.T) {
 }
 
 func TestARecordThatDoneRulesOutIsNoSuccess(t *testing.T) {
-	w := newWorld(t, tickets(`, "done": [{"path": "status", "equals": "paid"}]`), `"wait": "1s",`)
-	w.expect("POST /tickets", `{"case": 1, "status": "requires_action"}`, `504 unknown`)
-	w.awaitLog("another value than done")
+	const charge = `, ` + amount + `"purpose": "charge", "currency": "eur"`
+	for name, keys := range map[string]string{
+		"another value":         `[{"path": "status", "equals": "paid"}]`,
+		"a null":                `[{"path": "paid_at"}]`,
+		"a charge with no sign": `[{"text": "paid in full"}]` + charge,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, tickets(`, "done": `+keys), `"wait": "1s",`)
+			w.expect("POST /tickets", `{"case": 1, "amount": 300, "status": "requires_action", "paid_at": null}`, `504 unknown`)
+			w.awaitLog("what done asks for")
+		})
+	}
+	t.Run("a ticket with no sign", func(t *testing.T) {
+		newWorld(t, tickets(`, "done": [{"path": "ok", "equals": true}]`)).expect("POST /tickets", `{"case": 1}`, `200 done`)
+	})
+}
+
+func TestAnAdditionDoesNotPassItsRoutesBudget(t *testing.T) {
+	w := newWorld(t, `"routes": {"POST /charges": {`+amount+keyed+`, "purpose": "charge", "subject": "total", "currency": "eur"},
+		"POST /tips/{id}": {`+amount+keyed+`, "purpose": "add", "of": {"path.id": "{result.id}"}, "key": "tip", "budget": "tips"}}`,
+		`"budgets": {"tips": 100}, "currencies": {"tips": "eur"},`)
+	_, id := w.make("POST /charges", `{"amount": 300}`)
+	w.expect("POST /tips/"+id, `{"amount": 5000}`, `409 refused`)
 }
 
 func TestACancelPassesNoOutdatedAmount(t *testing.T) {
 	w := newWorld(t, `"routes": {"POST /charges": {`+amount+keyed+`, "purpose": "charge", "subject": "{body.total}", "currency": "eur", "charged": "{result.total}",
-		"cancel": {"request": "DELETE /charges/{result.id}?amount={body.amount}", "cancelled": [{"status": 204}]}}}`)
+		"cancel": {"request": "DELETE /charges/{result.id}?cents={body.cents}", "cancelled": [{"status": 204}]}}}`)
 	for total, want := range map[string]string{"300": `204 done`, "309": `409 refused .*kept`} {
-		_, id := w.make("POST /charges", `{"amount": 300, "total": `+total+`}`)
-		w.expect("DELETE /charges/"+id+"?amount=300", ``, want)
+		_, id := w.make("POST /charges", `{"amount": 300, "cents": 30000, "total": `+total+`}`)
+		w.expect("DELETE /charges/"+id+"?cents=30000", ``, want)
 	}
 	w.expectRows(1)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -34,7 +35,7 @@ func (c *call) findSale(ctx context.Context, values rules.Scope) error {
 			len(sales), c.step.Task, c.route.api.sameHeaders())
 	}
 	sale := sales[0]
-	c.effect.Of, c.effect.Intent, c.effect.Budget, c.effect.Provider = sale.Token, sale.Intent, sale.Budget, sale.Provider
+	c.effect.Of, c.effect.Intent, c.effect.Budget, c.effect.Provider = sale.Token, sale.Intent, cmp.Or(c.route.Budget, sale.Budget), sale.Provider
 	if rules.AddsToSale(sale) {
 		c.effect.Of = sale.Part.Sale
 	}

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"log/slog"
+	"slices"
 
 	"intentledger/client"
 	"intentledger/internal/tools/jsondoc"
@@ -67,3 +68,13 @@ func (r *Rule) Succeeded(a Answer) bool { return !a.Failed() && !r.Declined.Matc
 func (r *Rule) WasDeclined(a Answer) bool { return r.Declined.MatchNegative(a) && !r.accepted(a) }
 
 func (r *Rule) accepted(a Answer) bool { return r.Done.Match(a) || r.Pending.Match(a) }
+
+// rulesOut reports a search's record that would not pass for done as an answer. A record may have another shape, so a field or a
+// text that it lacks says nothing. But money is taken to have moved only if the record shows that.
+func (r *Rule) rulesOut(record Answer) bool {
+	return !slices.ContainsFunc(r.Done, func(m Matcher) bool {
+		_, hasField := jsondoc.Find(record.Document(), m.Path)
+		isSilent := m.Path == "" || !hasField
+		return m.MatchContent(record) || isSilent && !r.Pays() && !r.IsFollowUp()
+	})
+}

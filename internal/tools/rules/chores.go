@@ -102,13 +102,13 @@ func (c Checker) readRecord(claim *client.Claim, a Answer) ([]byte, bool, error)
 		return receipt, true, checks.ErrConfirmed
 	case c.Confirmed != nil: // A status that the file does not know.
 		return receipt, true, checks.ErrPending
-	case r != nil && r.Done.areContradictedBy(record) && !c.Exists.readAFieldOf(r.Done, a):
+	case r != nil && r.rulesOut(record) && !c.Exists.readAFieldOf(r.Done, a):
 		return nil, false, errNotDone
 	}
 	return receipt, true, nil
 }
 
-var errNotDone = errors.New("the call's record has another value than done asks for; if that is a success too, give the check a confirmed, and if it is a failure, an ended")
+var errNotDone = errors.New("the call's record does not show what done asks for; if it is a success all the same, give the check a confirmed, and if it is a failure, an ended")
 
 func (c Checker) repeat(ctx context.Context, claim *client.Claim) ([]byte, error) {
 	r := c.RuleOf(claim)

@@ -71,18 +71,33 @@ func (r *Rule) chargedIn(a Answer) (*int64, error) {
 // PassesOldAmount reports a cancellation that would send the amount which its call asked for or was first told, although
 // the ledger has heard another since. It would give back 300 of 309, and the record would say all.
 func (r *Rule) PassesOldAmount(refs Template, call Scope, claim *client.Claim) bool {
-	amountIn := func(t Template) int64 {
-		text, _ := t.Fill(call)
-		amount, err := parseAmount(text, *r.Decimals)
-		if err != nil {
-			return claim.Amount
-		}
-		return amount
+	if r.Amount == nil {
+		return false
 	}
-	return r.Amount != nil && slices.ContainsFunc(refs, func(ref Part) bool {
-		sent := amountIn(Template{ref})
-		return sent != claim.Amount && (sent == amountIn(r.Amount) || sent == amountIn(r.Charged))
+	text := func(t Template) string {
+		filled, _ := t.Fill(call)
+		return filled
+	}
+	isNow := func(number string) bool {
+		amount, err := parseAmount(number, *r.Decimals)
+		return err != nil || amount == claim.Amount
+	}
+	outdated := slices.DeleteFunc([]string{text(r.Amount), text(r.Charged)}, isNow)
+	return slices.ContainsFunc(refs, func(ref Part) bool {
+		sent := text(Template{ref})
+		isOld := func(old string) bool { return SignificantDigits(old) == SignificantDigits(sent) }
+		if slices.Contains(r.Charged, ref) {
+			return !isNow(sent)
+		}
+		return plainNumber.MatchString(sent) && slices.ContainsFunc(outdated, isOld)
 	})
+}
+
+var notDigits = regexp.MustCompile(`\D`)
+
+// SignificantDigits are the same for an amount in any unit, as for 300.00 and 30000.
+func SignificantDigits(text string) string {
+	return strings.Trim(notDigits.ReplaceAllString(text, ""), "0")
 }
 
 // Intent is as much of a call's intent as can be read, even with an error.

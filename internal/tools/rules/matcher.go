@@ -53,19 +53,13 @@ func (ms Matchers) Match(a Answer) bool { return slices.ContainsFunc(ms, a.Meets
 // MatchNegative is Match for an outcome that says that a call did nothing.
 func (ms Matchers) MatchNegative(a Answer) bool { return slices.ContainsFunc(ms, a.MeetsNegative) }
 
-// areContradictedBy reports a record that has another value in each field that they ask for. One that lacks the field says nothing.
-func (ms Matchers) areContradictedBy(record Answer) bool {
-	return len(ms) > 0 && !slices.ContainsFunc(ms, func(m Matcher) bool {
-		_, hasField := jsondoc.Find(record.Document(), m.Path)
-		return m.Path == "" || m.Equals == nil || !hasField || (Matcher{Path: m.Path, Equals: m.Equals}).MatchContent(record)
-	})
-}
-
-// readAFieldOf reports that a search's answer matches by the value of a field that others ask for too, such as its status.
+// readAFieldOf reports that a search's answer matches by its text, or by a field that others ask for too, such as its status.
 func (ms Matchers) readAFieldOf(others Matchers, a Answer) bool {
 	return slices.ContainsFunc(ms, func(m Matcher) bool {
-		isTheirs := func(other Matcher) bool { return strings.HasSuffix("."+m.Path, "."+other.Path) }
-		return (m.Text != nil || m.Equals != nil && slices.ContainsFunc(others, isTheirs)) && a.Meets(m)
+		isTheirs := func(other Matcher) bool {
+			return other.Path != "" && strings.HasSuffix("."+m.Path, "."+other.Path) && (m.Equals != nil || other.Equals == nil)
+		}
+		return (m.Text != nil || slices.ContainsFunc(others, isTheirs)) && a.Meets(m)
 	})
 }
 

@@ -87,7 +87,9 @@ class Handler(BaseHTTPRequestHandler):
         elif method == "tools/call":
             name, arguments = params["name"], params["arguments"]
             self.serve(
-                lambda: (200, envelope | dict(result=self.server.call_tool(name, arguments))), arguments.get("job"), name
+                lambda: (200, envelope | dict(result=self.server.call_tool(name, arguments))),
+                arguments.get("job"),
+                name,
             )
         elif method in MCP_ANSWERS:
             self.answer(200, envelope | dict(result=MCP_ANSWERS[method]))
