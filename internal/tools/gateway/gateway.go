@@ -100,7 +100,8 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener, ledger *clie
 	}
 	work(func() error { return rules.Serve(working, ledger, g.providers(), g.log, g.providersSet) })
 	for _, server := range g.servers {
-		work(func() error { return server.Run(working, ledger) })
+		server.Open(ledger)
+		work(func() error { return server.Run(working) })
 	}
 	front := &http.Server{Handler: g, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, ErrorLog: slog.NewLogLogger(g.log.Handler(), slog.LevelWarn)}
 	all.Go(func() error {

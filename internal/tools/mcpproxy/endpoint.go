@@ -79,11 +79,15 @@ func (c *Config) LongestCall() time.Duration {
 // Close disconnects from the upstream. Run must have returned, if it was called.
 func (e *Endpoint) Close() { e.first.Close() }
 
-// Run serves chores, and lets agents be served, until ctx ends. If the upstream goes away, it is reached or started again.
-func (e *Endpoint) Run(ctx context.Context, ledger *client.Client) error {
+// Open lets agents be served. It comes before any request, and before Run.
+func (e *Endpoint) Open(ledger *client.Client) {
+	e.first.ledger = ledger
+	e.running.Store(e.first)
+}
+
+// Run serves chores until ctx ends. If the upstream goes away, it is reached or started again.
+func (e *Endpoint) Run(ctx context.Context) error {
 	for p := e.first; p != nil; p = e.reconnect(ctx) {
-		p.ledger = ledger
-		e.running.Store(p)
 		err := p.run(ctx)
 		e.running.Store(nil)
 		p.Close()
@@ -102,6 +106,8 @@ func (e *Endpoint) reconnect(ctx context.Context) *Proxy {
 		p, err := Connect(starting, e.config, nil, e.log)
 		stop()
 		if err == nil {
+			p.ledger = e.first.ledger
+			e.running.Store(p)
 			return p
 		}
 		if err.Error() != told {
