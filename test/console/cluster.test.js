@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Caller, cluster, open, sees, shoot } from "./harness.js";
+import { Caller, cluster, open, sees, shoot, taskHash } from "./harness.js";
 
 /** A made-up Status of 300 nodes. n17 is down, n30 drains, and partition 7 cannot serve. */
 function largeStatus() {
@@ -79,6 +79,22 @@ test("a page in use is refreshed all the same, and stays as its user left it", a
   await sees(page, "The ledger is held");
 });
 
+test("a provider that is down is named on the queue, among the providers and on a task's page", async (t) => {
+  const api = new Caller();
+  await api.call("Ledger/SetProvider", { name: "air" });
+  const attempt = await api.begin("grounded", "fly");
+  const tokens = [];
+  for (let seat = 0; seat < 140; seat++) tokens.push(await api.claim(attempt, "air", { intent: { kind: "seat", subject: `${seat}` } }));
+  const pages = await Promise.all(["#/queue", "#/providers", taskHash("grounded")].map((hash) => open(t, hash)));
+  // An outage lasts for as long as callers come.
+  let seat = 0;
+  const late = await api.begin("grounded", "late");
+  const callers = setInterval(() => void api.claim(late, "air", { intent: { kind: "bag", subject: `${seat++}` } }).catch(() => undefined), 200);
+  t.after(() => clearInterval(callers));
+  await Promise.all(tokens.map((token) => api.call("Ledger/Fail", { attempt, token })));
+  await Promise.all(pages.map((page) => sees(page, /Calls to air have been failing for/)));
+});
+
 test("partitions that cannot answer are named, and the queue is not called empty", async (t) => {
   await new Caller().park("trip-1", "hotels");
   const [own, ...others] = cluster.pids;
@@ -95,6 +111,9 @@ test("partitions that cannot answer are named, and the queue is not called empty
   await sees(page, "0 claims waiting in the partitions that answered");
   assert.equal(await page.getByText("Nothing waits").count(), 0);
   await shoot(page, "unreached");
+  await page.getByRole("link", { name: "Providers" }).click();
+  await sees(page, /^This page could not be read: no majority of .* can be reached from this node$/);
+  await page.getByRole("heading", { name: "Providers" }).waitFor();
   await page.getByLabel("Find a task").fill("trip-1");
   await page.keyboard.press("Enter");
   await sees(page, /no majority of partition \d+ can be reached from this node$/); // A read has written nothing.
