@@ -321,3 +321,15 @@ def test_a_tool_that_takes_a_frameworks_context_is_refused(desk):
     desk.tools.append(post)
     with pytest.raises(TypeError, match="tool_context"):
         desk.run(briefing)
+
+
+@pytest.mark.parametrize(("answer", "made"), [("approved", ["ann", "see you at ritz"]), ("rejected", ["ann"])])
+def test_observe_only_mode_takes_an_answer(desk, answer, made):
+    async def main():
+        async with il.AsyncLedger(observe_only=True) as ledger:
+            step = {"task": desk.task, "step": "s", "requires": [], "tools": desk.tools}
+            question = (await converse(ledger, seat_ann_and_ask, **step)).question
+            return await converse(ledger, briefing, **step, **{answer: question})
+
+    assert "A person" in asyncio.run(main()).result
+    assert desk.hotel.standing() == made

@@ -20,9 +20,12 @@ export function joinNetworkThread(start: Start, onFailure: (error: unknown) => v
   };
 }
 
+const PRELOADS = /(?<=^|\s)(-r|--require|--import|--loader|--experimental-loader)(=|\s+)("[^"]*"|\S+)/g;
+
 function startThread(): Worker {
-  // The program's own flags, such as --input-type or a loader, are not meant for this thread.
-  const started = new Worker(new URL(`data:text/javascript;base64,${Buffer.from(source).toString("base64")}`), { execArgv: [] });
+  // The program's own flags, such as --input-type or a loader, are not meant for this thread. Nor are the modules that it preloads.
+  const env = { ...process.env, NODE_OPTIONS: process.env.NODE_OPTIONS?.replace(PRELOADS, "") ?? "" };
+  const started = new Worker(new URL(`data:text/javascript;base64,${Buffer.from(source).toString("base64")}`), { execArgv: [], env });
   started.on("error", (error) => {
     if (thread !== started) return;
     const failed = [...clients];

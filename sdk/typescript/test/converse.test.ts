@@ -1,10 +1,10 @@
 // The hooks for a framework that has no adapter.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Call, type ConversationStep, converse, Declined, keepEffect, LedgerError, type Question, type Talk } from "intentledger";
+import { type Call, type ConversationStep, converse, Declined, keepEffect, Ledger, LedgerError, type Question, type Talk } from "intentledger";
 import { fixture } from "./hotel.js";
 
-const { ledger, trip } = await fixture();
+const { cluster, ledger, trip } = await fixture();
 
 const both = (args: unknown): Call[] => [{ id: "1", name: "book", args }, { id: "2", name: "toString", args: {} }, { id: "3", name: "write", args: { text: "see you" } }];
 const ritz = both({ room: "ritz" });
@@ -193,5 +193,17 @@ test("a yes gets the arguments as they were parsed", async () => {
   await assert.rejects(askAbout({ at: new (class Place { name = "the Inn"; })() }), { code: "invalid", message: /cannot be stored for a yes/ });
   const args = { day: new Date("2030-05-03"), cents: 7n };
   await run(briefing, { tools, approved: JSON.parse(JSON.stringify((await askAbout(args)).question)) as Question });
+  assert.deepEqual(got, [args]);
+});
+
+test("observe-only mode makes an approved call", async (t) => {
+  const { hotel, step } = await trip();
+  const observer = new Ledger({ addrs: cluster.addrs, observeOnly: true, warn: () => undefined });
+  t.after(() => observer.close());
+  const got: unknown[] = [];
+  const write = observer.protect({ provider: hotel, intent: { kind: "email" }, request: () => "a letter", call: (args: object, grant) => (got.push(args), hotel.book(grant)) });
+  const [own, args] = [{ ...step, requires: [], tools: { write } }, { day: new Date("2030-05-03") }];
+  const { question } = await converse(observer, own, (talk) => talk.pause([{ id: "1", name: "write", args }]));
+  await converse(observer, { ...own, approved: JSON.parse(JSON.stringify(question)) as Question }, briefing);
   assert.deepEqual(got, [args]);
 });

@@ -1,5 +1,8 @@
 import assert from "node:assert/strict";
 import { execFile, execFileSync } from "node:child_process";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
@@ -9,8 +12,8 @@ import { fixture } from "./hotel.js";
 
 const { cluster, ledger, trip } = await fixture();
 
-function program(source: string, timeout = 30_000) {
-  const env = { ...process.env, INTENTLEDGER_ADDR: cluster.addrs.join(",") };
+function program(source: string, timeout = 30_000, more = {}) {
+  const env = { ...process.env, ...more, INTENTLEDGER_ADDR: cluster.addrs.join(",") };
   const script = `import { Ledger } from "intentledger"; const ledger = new Ledger(); ${source}`;
   return promisify(execFile)(process.execPath, ["--input-type=module", "-e", script], { env, timeout });
 }
@@ -24,6 +27,14 @@ test("a finished program exits by itself, and not before", async () => {
     console.log(await ledger.run({ task: "exits", step: "hotel", deadlineMs: 600000 }, () => book({})));`);
   assert.deepEqual({ stdout, stderr }, { stdout: "found\n", stderr: "" });
   await program("");
+});
+
+test("a module that the program preloads does not run in the SDK's thread", async () => {
+  const folder = await mkdtemp(join(tmpdir(), "pre loaded-"));
+  await writeFile(join(folder, "moves.cjs"), "process.chdir(process.cwd());");
+  const preloading = { NODE_OPTIONS: `--require "${join(folder, "moves.cjs")}"` };
+  const ran = program('console.log(await ledger.run({ task: "preloads", step: "s" }, () => "ran"));', undefined, preloading);
+  assert.equal((await ran.finally(() => rm(folder, { recursive: true }))).stdout, "ran\n");
 });
 
 test("a lease granted while the event loop is blocked is renewed", async () => {

@@ -85,7 +85,7 @@ class Talk:
         """Makes or rejects the question's calls, and returns what the next model is to be told of them."""
         conversation, planned = self._conversation, self._planned(question["calls"])
         await conversation.start(_place_of(planned), [] if is_yes else [str(c.id) for c in planned], brief=False)
-        if conversation.approval != question["id"]:
+        if conversation.approval != question["id"] and not conversation.attempt._state.observed:  # That stores none.
             raise Stale("STALE: no pause of this step asked that question, or a later one has taken its place")
         own = [call for call in planned if call.function]
         if not is_yes:

@@ -22,6 +22,8 @@ export interface Call {
 export interface Question {
   id: string;
   calls: Call[];
+  /** Only in observe-only mode, which stores no pause: the arguments that JSON would change. */
+  parsed?: Record<string, string>;
 }
 
 export interface ConversationStep extends AgentStep {
@@ -73,6 +75,7 @@ export class Talk {
     this.conversation.closeTurn(turn);
     await this.conversation.pause([id], turn, (_, input) => input, parsed);
     this.question = { id, calls: members.map(({ id, tool, input }) => ({ id, name: tool, args: asJson(input) })) };
+    if (this.conversation.attempt.parts.life.observed) this.question.parsed = parsed;
     throw (this.#failure = new LedgerError("paused", "the step waits for an approval"));
   }
 
@@ -87,14 +90,15 @@ export class Talk {
     const { conversation } = this;
     await conversation.open(new Set([question.id]), true);
     const shown = this.#membersOf(question.calls);
-    if (!this.#wasAsked(shown)) throw new LedgerError("stale", "no pause of this step asked that question");
+    const { observed } = conversation.attempt.parts.life;
+    if (!observed && !this.#wasAsked(shown)) throw new LedgerError("stale", "no pause of this step asked that question");
     const worded = ({ tool, input }: Member) => `${tool} ${JSON.stringify(input)}`;
     const own = shown.filter(({ isProtected }) => isProtected);
     if (!isYes) {
       for (const { id } of shown) await conversation.rejected(id);
       return own.map((member) => `A person said no to ${worded(member)}. Do not ask for it again.`);
     }
-    const parsed = new Map(Object.entries(conversation.resumed?.parsed ?? {}).map(([id, packed]) => [id, unpack(packed)]));
+    const parsed = new Map(Object.entries((observed ? question : conversation.resumed)?.parsed ?? {}).map(([id, packed]) => [id, unpack(packed)]));
     const members = this.#membersOf(question.calls.map((call) => ({ ...call, args: call.args === undefined ? undefined : (parsed.get(call.id) ?? call.args) })));
     const toldBefore = new Set(conversation.told);
     const answers = await this.#make(new Turn(conversation, members, { approval: conversation.resumed?.approval }));
