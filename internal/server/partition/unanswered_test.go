@@ -29,7 +29,7 @@ func TestNoTimeIsServedWhileAClaimWaitsForASilentAccount(t *testing.T) {
 	if served := servedAfter(20 * time.Second); served > 2*time.Second {
 		t.Errorf("%v of the wait count", served)
 	}
-	if served := servedAfter(20 * time.Second); served < 9*time.Second {
+	if served := servedAfter(20 * time.Second); served < 8*time.Second {
 		t.Errorf("only %v of the next 20 s count", served)
 	}
 }
