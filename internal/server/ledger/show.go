@@ -21,6 +21,7 @@ func (t folder) brief(c *claim) ClaimView {
 		State: v1.ClaimState(c.state), Watched: c.flags.has(flagWatched), SearchOnly: c.flags.has(flagFuture) || t.calledOff(c), WaitedMs: c.waitedMs,
 		Pending: c.flags.has(flagPending), Unfounded: c.unfounded(), Disputed: c.flags.has(flagDisputed), Listed: c.listed(),
 		ClaimedAtMs: t.bornMs + c.claimedMs, MovedAtMs: t.bornMs + c.movedMs, Unwanted: t.replacesInVain(c), CallFailed: c.failure != noFailure,
+		Assumed: c.assumed(),
 	}
 }
 
