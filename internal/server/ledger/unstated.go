@@ -31,7 +31,7 @@ func (t rulebook) ruleOnStatement(r *v1.ClaimRequest, currency string, v *claimV
 	case r.Budget != "" && t.budgets.Find(r.Budget) == nil: // It may have been meant to give the currency.
 		return claimUnknownBudget
 	default:
-		return v.misstated(v1.Reason_REASON_CONFLICT, nil, "%s", why)
+		return v.misdefined("%s", why)
 	}
 }
 

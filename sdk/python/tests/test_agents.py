@@ -646,3 +646,16 @@ def test_only_a_turn_of_several_calls_costs_a_request(agent, monkeypatch, turn, 
     monkeypatch.setattr(Cluster, "do", counting)
     agent(turn, "Done.")()
     assert [name for name in sent if "Turn" in name] == more and sent.count("Claim") == len(turn)
+
+
+@pytest.mark.parametrize("beside", [[], [book("Harbour")]])
+@pytest.mark.parametrize(("mistake", "error"), [("purpose", il.Conflict), ("provider", il.NotFound)])
+def test_a_mistake_in_the_program_ends_the_run(agent, bank, mistake, error, beside):
+    terms = {"provider": bank.provider} if mistake == "purpose" else {"provider": "unset", "purpose": "charge"}
+
+    @il.protect(intent=il.Intent("payment"), amount=5, currency="usd" * (mistake != "purpose"), name="fee", **terms)
+    def pay_fee(grant: il.Grant) -> str:
+        return bank.charge(grant.token, 5)
+
+    with pytest.raises(error, match=mistake):
+        agent([("pay_fee", {}), *beside], "Sorry.", more=[pay_fee])(allow_undone=True)

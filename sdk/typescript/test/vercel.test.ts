@@ -153,6 +153,12 @@ for (const { way, it, open } of suites) {
     assert.deepEqual([(await run([[harbour], [pay]], { stopWhen }, { requires })).paused, hotel.calls, bank.calls], [false, 1, 1]);
   });
 
+  it("a mistake in the program ends the run", async ({ tools, run }) => {
+    for (const [paying, message] of [[{ purpose: undefined, currency: undefined }, /purpose/], [{ provider: "unset" }, /provider "unset"/]] as const) {
+      for (const turn of [[pay], [pay, harbour]]) await assert.rejects(run([turn, "sorry"], { tools: tools({}, paying) }, { allowUndone: true }), message);
+    }
+  });
+
   it("a denied booking holds back its charge", async ({ hotel, bank, run }) => {
     await assert.rejects(run([[pay, harbour], "sorry"], { toolApproval: { book: "denied" } }), { code: "unmet" });
     const toolApproval = () => "user-approval";
