@@ -429,7 +429,8 @@ def test_a_model_cancels_another_steps_room_only_if_it_may(run, ledger, task, ho
     room = ledger.run(task, "earlier", stay)
     if amended:  # The last part is this step's own.
         with ledger.begin(task, "trip") as attempt:
-            room = stay(attempt, amends=room)
+            own = stay(attempt, amends=room)
+        room = room if may else own  # Only the earlier step's token can cancel its stay.
     graph = agent([cancel_any_effect if may else cancel_effect], [("cancel_effect", {"token": room})], "Done.")
     with nullcontext() if may else pytest.raises(il.Unmet):
         run(graph)
