@@ -218,6 +218,11 @@ func (a *worker) call(m *move) (told []answer) {
 
 // send has the provider act on the items that are granted, and tells the ledger.
 func (a *worker) send(items []*move, answers []*v1.ClaimResponse) {
+	for i, got := range answers {
+		if got.Granted && items[i].plain { // Only a call that has started is assumed.
+			a.ask(&v1.MarkRequest{Attempt: a.ref, Token: got.Claim.Token, Read: true})
+		}
+	}
 	if a.failsHere(diesUnsent) {
 		a.unsent, a.unsentClaim = items[0], answers[0].Claim
 		return
