@@ -168,6 +168,11 @@ export function isControlFlow(error: unknown): boolean {
   return error instanceof Error && (CONTROL_FLOW.includes(error.name) || Reflect.get(error, "is_bubble_up") === true);
 }
 
+/** Whether an agent framework has thrown it, as when the model that was to write a tool's mail is down. No provider has answered so. */
+export function isAFrameworksOwn(error: Error): boolean {
+  return error.name.startsWith("AI_") || "lc_error_code" in error || ["ToolException", "MastraError"].includes(error.constructor.name);
+}
+
 export function isCode(value: unknown, ...codes: ErrorCode[]): value is LedgerError {
   return value instanceof LedgerError && codes.includes(value.code);
 }
