@@ -60,7 +60,7 @@ func aThawedZombieCallsAndCommits(t *trip) {
 	result := make(chan error, 1)
 	go func() { result <- end(nil) }()
 	eventually(t, "the zombie calls", func() bool { return t.opaque.called() == 1 })
-	equal(t, "writes while frozen", t.writes(t.task), "Begin Claim Begin")
+	equal(t, "writes while frozen", t.writes(t.task), "Begin Claim Mark Begin")
 	zombie.Thaw()
 	wantErr(t, <-result, client.ErrFenced)
 
@@ -80,7 +80,7 @@ func aCrashedAttemptSaysNothing(t *trip) {
 	})
 	wantErr(t, err, client.ErrCrashed)
 	t.begin(t.patient())
-	equal(t, "writes", t.writes(t.task), "Begin Claim Commit Begin")
+	equal(t, "writes", t.writes(t.task), "Begin Claim Mark Commit Begin")
 }
 
 func aDuplicateWaitsForTheResult(t *trip) {

@@ -60,6 +60,7 @@ type core struct {
 	log       *slog.Logger
 	wallClock func() time.Time
 	hooks     Hooks
+	unheard   unheardFails
 
 	kinds sync.Map // By name, the ready.Kind of each provider that this client has set or served, and that needs the token.
 
@@ -82,6 +83,7 @@ func New(o Options) (*Client, error) {
 	if c.log == nil {
 		c.log = slog.Default()
 	}
+	c.unheard.byTask = map[string]map[string]chan struct{}{}
 	c.open, c.close = context.WithCancelCause(context.Background())
 	c.cluster = newCluster(c.open, d, seeds)
 	c.leases = &renewer{leaseClock: newLeaseClock(c.wallClock), core: c, sooner: make(chan struct{}, 1)}
@@ -95,11 +97,12 @@ func New(o Options) (*Client, error) {
 }
 
 // Close fails all operations with ErrClosed. Live attempts are not released: their
-// leases run out. In observe-only mode it first waits up to two seconds for the last calls to be recorded.
+// leases run out. It first waits up to two seconds for the ledger to hear of calls that were not made, or in observe-only mode of the last calls.
 func (c *Client) Close() {
 	if c.observer != nil && c.open.Err() == nil {
 		c.observer.drain()
 	}
+	c.unheard.drain()
 	c.close(ErrClosed)
 	c.loops.Wait()
 }

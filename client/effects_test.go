@@ -11,6 +11,9 @@ import (
 )
 
 func oneEffectIsThreeWrites(t *trip) {
+	fencing := t.a.provider()
+	fencing.Fencing = true // Otherwise its call's start is a fourth.
+	must(t, t.client.SetProvider(t.ctx, fencing))
 	var results []string
 	for range 2 {
 		result, err := t.client.Run(t.ctx, t.step("hotel"), func(ctx context.Context, a *client.Attempt) ([]byte, error) {

@@ -16,7 +16,7 @@ func TestStepsOfOneCall(t *testing.T) {
 	t.Parallel()
 	addrs := clustertest.Start(t, 1).Addrs()
 	for name, test := range map[string]func(*trip){
-		"writes":     onlyAProviderThatRepeatsCostsAMark,
+		"writes":     aFencingProviderCostsNoMark,
 		"notes":      notesRideOnTheFinish,
 		"unused":     anUnusedEarlyGrantIsGivenBack,
 		"unanswered": anUnansweredBeginHoldsNoSlot,
@@ -30,12 +30,12 @@ func TestStepsOfOneCall(t *testing.T) {
 	}
 }
 
-func onlyAProviderThatRepeatsCostsAMark(t *trip) {
+func aFencingProviderCostsNoMark(t *trip) {
 	for _, c := range []struct {
 		provider client.Provider
 		writes   string
 	}{
-		{client.Provider{Name: "lookup"}, "Begin Commit"},
+		{client.Provider{Name: "unchecked"}, "Begin Mark Commit"},
 		{client.Provider{Name: "fencing", Fencing: true}, "Begin Commit"},
 		{client.Provider{Name: "idempotent", NeedsToken: true}, "Begin Mark Commit"},
 	} {

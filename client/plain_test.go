@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,4 +78,47 @@ func TestARepeatOfTheFirstCallDoesNotMakeTheSecondGood(t *testing.T) {
 	if err := a.Finish(tr.ctx, nil); !errors.Is(err, client.ErrUnmet) {
 		t.Errorf("the Finish gets %v", err)
 	}
+}
+
+func TestOnlyAnErrorOfTheSendIsAssumed(t *testing.T) {
+	t.Parallel()
+	var logged bytes.Buffer
+	tr := newTrip(t, client.Options{Addrs: clustertest.Start(t, 1).Addrs(), Log: slog.New(slog.NewTextHandler(&logged, nil))})
+	must(t, tr.client.SetProvider(tr.ctx, client.Provider{Name: "mail", IfUnknown: client.AssumeDone}))
+	for name, failure := range map[string]error{"redirect": client.NeverAssume(errors.New("301")), "own": &client.Error{Message: "the SDK's"}, "timeout": errTimeout} {
+		sends, e := 0, mailTo("ann", "mail", nil)
+		e.Call = func(context.Context, *client.Grant) ([]byte, error) { sends++; return nil, failure }
+		for range 2 {
+			_, err := tr.client.Perform(tr.ctx, client.Step{Task: name, Name: "mail"}, e)
+			if name == "timeout" && err != nil || name != "timeout" && !errors.Is(err, client.ErrParked) {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+		equal(t, name+": sends", sends, 1)
+	}
+	if log := logged.String(); strings.Count(log, "assumed done") != 1 || !strings.Contains(log, errTimeout.Error()) {
+		t.Errorf("the log has %q", log)
+	}
+}
+
+func TestADeclineIsSentUntilItIsHeard(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, 1)
+	tr := newTrip(t, client.Options{Addrs: cluster.Addrs()})
+	must(t, tr.client.SetProvider(tr.ctx, client.Provider{Name: "mail", IfUnknown: client.AssumeDone}))
+	ctx, giveUp := context.WithCancel(tr.ctx)
+	defer giveUp()
+	e := mailTo("ann", "mail", nil)
+	e.Call = func(context.Context, *client.Grant) ([]byte, error) {
+		must(t, cluster.Nodes[0].Kill())
+		giveUp()
+		return nil, client.Declined(errors.New("connection refused"))
+	}
+	if _, err := tr.client.Perform(ctx, tr.step("mail"), e); !errors.Is(err, client.ErrUnheard) {
+		t.Errorf("the declined call gets %v", err)
+	}
+	must(t, cluster.Nodes[0].Start())
+	receipt, err := tr.client.Perform(tr.ctx, tr.step("mail"), mailTo("ann", "mail", nil))
+	must(t, err)
+	equal(t, "the retry's receipt", string(receipt), "sent")
 }

@@ -170,7 +170,7 @@ func aReadThatRacesWithTheSealIsOneOrTheOther(t *trip) {
 	all.Wait()
 }
 
-func onlyAReadOfANeededTokenIsMarked(t *trip) {
+func aNeededTokenIsMarkedOnlyAsItIsRead(t *trip) {
 	must(t, t.client.SetProvider(t.ctx, client.Provider{Name: t.opaque.name, NeedsToken: true}))
 	marks := make(chan bool, 4)
 	traced := connectTo(t, client.Options{Addrs: t.addrs, Transport: t.transport, Trace: func(_ context.Context, e client.TraceEvent) {
@@ -181,6 +181,8 @@ func onlyAReadOfANeededTokenIsMarked(t *trip) {
 	a, err := traced.Begin(t.ctx, t.step("hotel"))
 	must(t, err)
 	t.perform(a, t.a.stay(8, 9))
+	equal(t, "marks of a call that needs no token", len(marks), 1)
+	<-marks
 	e := t.opaque.stay(3, 6)
 	e.Call = func(ctx context.Context, g *client.Grant) ([]byte, error) {
 		equal(t, "marks before the read", len(marks), 0)

@@ -30,7 +30,7 @@ const (
 
 var signals = map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP, "resume": syscall.SIGCONT}
 
-func TestScenarios(t *testing.T) {
+func driverCommand(t *testing.T) []string {
 	t.Setenv("INTENTLEDGER_KEY", "")
 	t.Setenv("INTENTLEDGER_CA", "")
 	argv := strings.Fields(os.Getenv("CONFORMANCE_DRIVER"))
@@ -40,6 +40,11 @@ func TestScenarios(t *testing.T) {
 			t.Fatalf("%v\n%s", err, out)
 		}
 	}
+	return argv
+}
+
+func TestScenarios(t *testing.T) {
+	argv := driverCommand(t)
 	shared := clustertest.StartWith(t, localcluster.Options{Nodes: 3, Secure: true})
 	var all sync.WaitGroup
 	turns := make(chan struct{}, atOnce)
@@ -77,7 +82,7 @@ type scenario struct {
 	approval string               // That of the last question.
 }
 
-func play(t *testing.T, script script, cluster *localcluster.Cluster, argv []string) {
+func newScenario(t *testing.T, cluster *localcluster.Cluster, argv []string) *scenario {
 	ledger, err := client.New(client.Options{Addrs: cluster.Addrs(), Key: cluster.Credentials.Key, CAFile: cluster.Credentials.CAFile})
 	if err != nil {
 		t.Fatal(err)
@@ -88,11 +93,15 @@ func play(t *testing.T, script script, cluster *localcluster.Cluster, argv []str
 		t.Fatal(err)
 	}
 	t.Cleanup(api.Close)
-	s := &scenario{
+	return &scenario{
 		review: api.Review, began: time.Now(),
 		t: t, cluster: cluster, ledger: ledger, argv: argv, task: rand.Text()[:8], world: newProviders(t),
 		drivers: map[string]*process{}, homes: map[string]string{}, requests: map[string]*request{},
 	}
+}
+
+func play(t *testing.T, script script, cluster *localcluster.Cluster, argv []string) {
+	s := newScenario(t, cluster, argv)
 	if script.uses("relay") {
 		s.relays = []*clustertest.Relay{clustertest.StartRelay(t, cluster), clustertest.StartRelay(t, cluster)}
 	} else if os.Getenv("CONFORMANCE_RELAY") != "" {

@@ -25,6 +25,8 @@ type complaint struct {
 	refunds int
 	mails   map[string]int // by person
 	shop    map[string]*berth
+	// By token: the ledger may have been told that the call has started, and the provider has acted on it.
+	started, sent map[string]bool
 }
 
 // settingsOfPost is for the model. They never change, and every partition has them before the first claim.
@@ -45,7 +47,7 @@ func (a *actor) handleComplaints() {
 	for range 3 {
 		a.employ("support", func(a *actor) {
 			for !a.healed {
-				c := &complaint{task: a.unique("complaint"), mails: map[string]int{}, shop: shop.berths}
+				c := &complaint{task: a.unique("complaint"), mails: map[string]int{}, shop: shop.berths, started: map[string]bool{}, sent: map[string]bool{}}
 				c.audit(a, c.handle(a))
 			}
 		})
@@ -80,6 +82,9 @@ func (c *complaint) call(a *actor, r *v1.ClaimRequest, act func(token string) bo
 	r.ClaimId, r.IfDiffers, r.Request = a.unique("c"), v1.IfDiffers_IF_DIFFERS_REFUSE, []byte("as agreed")
 	result := a.ask(r)
 	for _, inTheWay := range result.GetError().GetRefusal().GetClaims() {
+		if inTheWay.NoCheck {
+			c.askPerson(a, inTheWay.Token)
+		}
 		a.ask(&v1.ResolveRequest{Attempt: r.Attempt, Token: inTheWay.Token, Resolution: v1.Resolution_RESOLUTION_ADOPT, Provisional: true, WaitMs: 500})
 	}
 	if answer := result.GetClaim(); !answer.GetGranted() {
@@ -89,19 +94,46 @@ func (c *complaint) call(a *actor, r *v1.ClaimRequest, act func(token string) bo
 	if stumbles() {
 		a.sleep(a.between(ms, 3*time.Second)) // It may have been fenced by then.
 	}
+	if stumbles() { // It dies, or never hears of its grant.
+		return false
+	}
+	decline := &v1.FailRequest{Attempt: r.Attempt, Token: token, Declined: true}
+	if result.GetClaim().Unread {
+		if c.started[token] = true; a.ask(&v1.MarkRequest{Attempt: r.Attempt, Token: token, Read: true}).GetMark() == nil {
+			a.ask(decline)
+			return false
+		}
+	}
+	send := func() bool { c.sent[token] = act(token); return c.sent[token] }
 	switch {
 	case stumbles(): // It dies before its call.
 		return false
+	case r.Provider == postName && stumbles(): // The call is redirected.
+		if answer := a.ask(&v1.FailRequest{Attempt: r.Attempt, Token: token, NeverAssume: true}).GetFail(); answer != nil {
+			c.started[token] = false
+		}
+		return false
 	case stumbles(): // The call is lost on its way.
-	case stumbles() || !act(token):
-		a.ask(&v1.FailRequest{Attempt: r.Attempt, Token: token, Declined: true})
+	case stumbles() || !send():
+		a.ask(decline)
 		return false
 	case stumbles(): // It dies after its call.
 		return false
 	case !stumbles():
 		return a.ask(&v1.CommitRequest{Attempt: r.Attempt, Token: token, Receipt: []byte("sent")}).GetCommit() != nil
 	}
+	c.started[token] = true
 	return a.ask(&v1.FailRequest{Attempt: r.Attempt, Token: token}).GetFail().GetClaim().GetAssumed()
+}
+
+// askPerson settles a mail by the post's books. The complaint's one worker has no call under way.
+func (c *complaint) askPerson(a *actor, token string) {
+	finding := &v1.Finding{Task: c.task, Token: token, Outcome: v1.Outcome_OUTCOME_BARRED, Manual: true, Note: "by the post's log"}
+	if c.sent[token] {
+		finding.Outcome, finding.Receipt = v1.Outcome_OUTCOME_EXISTS, []byte("sent")
+	}
+	a.count("complaint: a person was asked")
+	a.ask(&v1.SettleRequest{Findings: []*v1.Finding{finding}})
 }
 
 func (c *complaint) refund(a *actor, attempt *v1.Attempt) bool {
@@ -120,7 +152,8 @@ func (c *complaint) refund(a *actor, attempt *v1.Attempt) bool {
 func (c *complaint) mail(a *actor, attempt *v1.Attempt, person string) bool {
 	return c.call(a, &v1.ClaimRequest{
 		Attempt: attempt, Intent: &v1.Intent{Kind: "mail", Subject: person}, Provider: postName,
-		After: []*v1.Need{{Intent: &v1.Intent{Kind: "payment"}, Key: "goodwill"}},
+		MarksStart: a.chance(0.8), // The others are from a client that does not.
+		After:      []*v1.Need{{Intent: &v1.Intent{Kind: "payment"}, Key: "goodwill"}},
 	}, func(string) bool {
 		if c.mails[person]++; c.refunds == 0 {
 			a.fail(checkPlain, "%s mails %s before its refund", c.task, person)
@@ -144,6 +177,8 @@ func (c *complaint) audit(a *actor, people []string) {
 		switch {
 		case c.mails[person] > 1, c.mails[person] == 0 && !claim.Assumed, claim.Assumed && len(claim.Receipt) > 0:
 			a.fail(checkPlain, "%s got %d mails, and the record is %v", person, c.mails[person], claim)
+		case claim.Assumed && !c.started[claim.Token]:
+			a.fail(checkPlain, "%v is assumed, and nothing showed that its call had left", claim)
 		case claim.Assumed:
 			a.count(sprintf("complaint: an assumed mail came %d times", c.mails[person]))
 		}

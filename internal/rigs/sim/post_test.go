@@ -4,7 +4,7 @@ import "testing"
 
 func TestSeedsWithComplaints(t *testing.T) {
 	t.Parallel()
-	seen := map[string]int{"complaint: an assumed mail came 0 times": 0, "complaint: an assumed mail came 1 times": 0, "complaint: a mail left out": 0}
+	seen := map[string]int{"complaint: an assumed mail came 0 times": 0, "complaint: an assumed mail came 1 times": 0, "complaint: a mail left out": 0, "complaint: a person was asked": 0}
 	for seed := uint64(firstSeedWithComplaints); seed < firstSeedWithComplaints+10; seed++ {
 		r := Run(seed, Options{})
 		if r.Failure != nil {

@@ -12,6 +12,7 @@ import (
 
 // A provider with no check cannot say whether a call in doubt was made. By default a person must, and callers hear that at once.
 // Its owner may order instead that such a call counts as made. The record then says so, and by whose order. See journal/plain-effects.md.
+// An order settles whether a call arrived, and never whether it left. See journal/unsent-calls.md.
 
 // flagNoCheck says that a worker has no way to ask about a claim in doubt. It is stored from level 7 on.
 const flagNoCheck flags = 1 << 56
@@ -35,6 +36,12 @@ func (t rulebook) isPlain(c *claim) bool {
 	return !priced && c.purpose() == unstated && c.heldSlot().kind != paymentKind && t.graph.at(c.at).follows == 0
 }
 
+// hasLeft reports whether the log shows that a claim's call was started, and nothing that its caller has said since speaks against it.
+// A grant alone shows nothing: its worker may never have heard of it.
+func (c *claim) hasLeft() bool {
+	return c.failure == unsure || c.failure == noFailure && c.flags.has(flagStarted|flagRead)
+}
+
 // assumeIfOrdered adopts a claim in doubt, so that it shuts no gate. A close resolves its own. After a restore, the providers'
 // statements come first. caller is nil unless the claim's attempt goes on.
 func (x *call) assumeIfOrdered(c *claim, caller *step) {
@@ -43,6 +50,10 @@ func (x *call) assumeIfOrdered(c *claim, caller *step) {
 	}
 	order := x.settingsOf(c.provider)
 	if order.GetIfUnknown() != v1.IfUnknown_IF_UNKNOWN_ASSUME_DONE || !x.isPlain(c) || c.imported() || c.flags.has(flagPending) || c.mayBeUnsent() {
+		return
+	}
+	if !c.hasLeft() {
+		x.leaveToPerson(c)
 		return
 	}
 	f, by := x.move(c, found, causeAssumed), cmp.Or(order.OrderedBy, "an operator")
@@ -72,9 +83,45 @@ func (x *call) assumeOldDoubts() {
 // hearNoCheck takes a worker's word that it cannot ask about a claim.
 func (x *call) hearNoCheck(c *claim) {
 	if x.assumeIfOrdered(c, nil); c.state == inDoubt && !c.flags.has(flagPending) && x.env.Level >= wire.StatedLevel {
-		x.setFlags(c, c.flags|flagNoCheck)
+		x.leaveToPerson(c)
 	}
 	x.followMoves()
+}
+
+// leaveToPerson is for a claim in doubt that no check will ask about. So none can be repeating its call, and its caller's decline is the last word.
+func (x *call) leaveToPerson(c *claim) {
+	if c.failure == declined && !x.env.Held {
+		f := x.move(c, void, causeFail)
+		x.record(&f, nil, c)
+	} else {
+		x.setFlags(c, c.flags|flagNoCheck)
+	}
+}
+
+// hearLateFailure takes the first Fail of a claim's own attempt, once the ledger has moved the claim without it.
+func (x *call) hearLateFailure(c *claim, said failure) {
+	if said == declined && c.assumed() {
+		x.takeAssumptionBack(c)
+		return
+	}
+	if said == unsure || x.env.Level < wire.EvidenceLevel {
+		return
+	}
+	f := x.move(c, c.state, causeNoted)
+	f.status.failure = said
+	switch {
+	case c.assumed() && c.stands():
+		f.status.flags |= flagContradicted
+		f.cause, f.payload = causeListed, []byte("its caller said late that the call may not have been made")
+	case c.state != inDoubt || c.flags.has(flagPending):
+		return
+	case said == declined && (c.needsToken || !c.flags.has(flagNoCheck) && !(c.flags.has(flagRead) && x.onlyMarksShowUnsent(c.provider))):
+		return // Its check decides.
+	}
+	if x.record(&f, nil, c); c.state == inDoubt && c.flags.has(flagNoCheck) {
+		x.leaveToPerson(c)
+	}
+	x.unwind()
 }
 
 // endAssumption is for word from a claim's provider, its caller or a person that the call was made.

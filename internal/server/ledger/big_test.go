@@ -85,7 +85,6 @@ func TestADryRunSeesPastAllThatItCancels(t *testing.T) {
 	}
 }
 
-// One command puts all of an attempt's calls in doubt, and must end well within a leader's term.
 func TestAnAttemptHasOnlySoManyCallsUnderWay(t *testing.T) {
 	t.Parallel()
 	r := newReplica(t, nil)

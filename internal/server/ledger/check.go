@@ -78,6 +78,8 @@ func (x *call) moverOf(f *fact, c *claim) (by core.Mover, live bool) {
 		return core.Import, true
 	case f.cause == causeFail && f.attempt == 0 && c.imported(): // A later observed call stands for it.
 		return core.Import, true
+	case f.cause == causeFail && f.attempt == 0: // A decline that came too late, where no check can have repeated the call.
+		return core.Provider, false
 	case f.cause == causeCommit || f.cause == causeFail:
 		return core.Caller, c.step != nil && c.step.runs(c.epoch) && c.step.began == f.attempt
 	case f.cause == causeAdopt || f.cause == causeCancel && !c.goesWithItsNeeds():

@@ -115,7 +115,9 @@ func (x *call) close(r *v1.CloseTaskRequest) *v1.Result {
 	switch {
 	case !r.ReleaseAccounts:
 	case x.tomb == nil:
-		x.releaseAccounts()
+		if !x.releaseAccounts() {
+			return x.goOnLater()
+		}
 	case len(x.positions.inOrder()) > 0:
 		return x.refuse(v1.Reason_REASON_CLOSED, nil, "%s is a tombstone, which never changes, so its accounts cannot be released", x.key.Name)
 	}
@@ -150,24 +152,23 @@ func (x *call) fenceSome() {
 	for work := 0; work < fencedPerCommand && x.fencing(); {
 		s := x.live.Next(0, oldestFirst)
 		work += 1 + s.pending
-		x.end(s, causeClosed, nil)
+		x.end(s, causeClosed, nil) // If it has too many calls for that, so has this loop.
 	}
 }
 
 // fenceAhead ends the attempts that a command concerns out of turn, so that it meets the task as if the
 // close had ended them all. Otherwise an attempt could be granted a claim after the close was acknowledged,
 // and a finding would be lost on a claim that is not in doubt yet.
-func (x *call) fenceAhead(cmd *wire.Command) {
+func (x *call) fenceAhead(cmd *wire.Command) (ended bool) {
 	token := cmd.GetSettlement().GetFinding().GetToken()
 	if r, ok := cmd.Request().(interface{ GetToken() string }); ok {
 		token = r.GetToken()
 	}
-	if c := x.findClaimByText(token); c != nil && c.state == claimed {
-		x.end(c.step, causeClosed, nil)
+	if c := x.findClaimByText(token); c != nil && c.state == claimed && !x.end(c.step, causeClosed, nil) {
+		return false
 	}
-	if s := x.steps.Get(cmd.GetOp().Attempt().GetStep()); s != nil && s.live() {
-		x.end(s, causeClosed, nil)
-	}
+	s := x.steps.Get(cmd.GetOp().Attempt().GetStep())
+	return s == nil || !s.live() || x.end(s, causeClosed, nil)
 }
 
 // Stalled reports that the task's close, or the dependents of a lost or added base, wait for nothing but an

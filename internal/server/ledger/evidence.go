@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 
 	"github.com/cespare/xxhash/v2"
-
-	v1 "intentledger/api/intentledger/v1"
 )
 
 // evidence says where a claim's amount and receipt are from, what was guessed of its amount, and how its call failed. It is stored among the flags.
@@ -20,14 +18,12 @@ type evidence struct {
 // A failure is what the Fail of a claim's own attempt said. The numbers are stored.
 type failure uint8
 
-const noFailure, unsure, declined failure = 0b00, 0b01, 0b11
-
-func failureIn(r *v1.FailRequest) failure {
-	if r.Declined {
-		return declined
-	}
-	return unsure
-}
+const (
+	noFailure   failure = 0b00
+	unsure      failure = 0b01
+	unassumable failure = 0b10 // It is unsure, and its error is no sign that the call was made. From level 8 on.
+	declined    failure = 0b11
+)
 
 // The stored bits, weightiest last.
 var (

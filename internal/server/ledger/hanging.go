@@ -58,7 +58,9 @@ func (x *call) fenceAttempt(r *v1.FenceAttemptRequest) *v1.Result {
 	s := x.findStep(a.Step)
 	switch {
 	case s.runs(a.Epoch):
-		x.end(s, causeFenced, fmt.Appendf(nil, "%s%s", x.actor, noteWords(r.Note)))
+		if !x.end(s, causeFenced, fmt.Appendf(nil, "%s%s", x.actor, noteWords(r.Note))) {
+			return x.goOnLater()
+		}
 	case !s.issued(a.Epoch):
 		return x.fenced(s, a.Step, a.Epoch)
 	}

@@ -10,21 +10,30 @@ import (
 // and so is new, and a claim below it may have moved on in the history that was lost.
 
 // Fence ends every live attempt, because the task's partition is being held.
-func (t *Task) Fence(unixMs int64) { t.FenceSome(unixMs, noLimit) }
+func (t *Task) Fence(unixMs int64) {
+	for t.Attempts() > 0 {
+		t.FenceSome(unixMs, noLimit)
+	}
+}
 
-// FenceSome is Fence for at most limit attempts, the oldest first. It returns how many it ended.
+// callsPerFence is how many calls under way count as one more attempt.
+const callsPerFence = 8
+
+// FenceSome is Fence for at most limit attempts, the oldest first. It returns how much of the limit it has used, which is all if any are left.
 func (t *Task) FenceSome(unixMs int64, limit int) int {
 	t.enter()
 	defer t.leave()
 	x := t.callAt(unixMs)
-	ended := x.fenceHeld(limit)
-	x.followReserves()
-	return ended
+	used := min(x.fenceHeld(limit)+x.callsEnded/callsPerFence, limit)
+	if x.followReserves(); x.live.Len() > 0 {
+		return limit
+	}
+	return used
 }
 
 func (x *call) fenceHeld(limit int) (ended int) {
-	for ; ended < limit && x.live.Len() > 0; ended++ {
-		x.end(x.live.Next(0, oldestFirst), causeHeld, nil)
+	for ended < limit && x.live.Len() > 0 && x.end(x.live.Next(0, oldestFirst), causeHeld, nil) {
+		ended++
 	}
 	return ended
 }

@@ -137,7 +137,7 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 			"See that nothing of it is left at " + p + ", then settle it as CANCELLED."
 	case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 		if stands {
-			return "Its tool returned without reading its token, so the call may not have been made. Or a report from " + p +
+			return "Its tool returned without reading its token, or it was assumed before its caller said how it failed, so the call may not have been made. Or a report from " + p +
 					" gave another amount or id than was on record, or told of a lost dispute. Or it cost more than a person approved, or took an amount although it has needs and no purpose. " +
 					"Or it was imported with the token of another task's claim. " + orByAFault,
 				"Look it up at " + p + ". If it stands, correct its amount if need be, put right what needs it, and settle it as KEPT. " +

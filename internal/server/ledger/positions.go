@@ -96,9 +96,11 @@ func (ps *positions) beginFact() {
 	ps.moved = ps.moved[:0]
 }
 
-// emptyAll is the first edit of a fact.
-func (ps *positions) emptyAll() {
-	ps.moved = ps.inOrder()
+// emptyFirst is the first edit of a fact. With 0 it empties all.
+func (ps *positions) emptyFirst(most int) {
+	if ps.moved = ps.inOrder(); most > 0 && most < len(ps.moved) {
+		ps.moved = ps.moved[:most]
+	}
 	for _, p := range ps.moved {
 		p.before, p.sum = p.held(), budgets.Sum{}
 	}
@@ -121,7 +123,7 @@ func (t folder) foldAccountFact(f *fact) {
 	case told.Reserve != nil:
 		t.foldReserve(told.Reserve)
 	case told.Released && t.positions != nil:
-		t.positions.emptyAll()
+		t.positions.emptyFirst(int(told.MostReleased))
 		t.positions.released = true
 	}
 }
@@ -147,11 +149,22 @@ func (t folder) tellAccounts(f *fact) {
 	}
 }
 
-// releaseAccounts is part of a close.
-func (x *call) releaseAccounts() {
-	if x.positions != nil && !x.positions.released {
-		x.recordAccountFact(&wire.AccountFact{Released: true, Actor: x.actor})
+// releasedPerCommand bounds the entry that tells accounts of a release. With the longest names a position takes 300 bytes of it.
+const releasedPerCommand = 20_000
+
+// releaseAccounts is part of a close. It reports whether it has released all.
+func (x *call) releaseAccounts() (all bool) {
+	if x.positions == nil {
+		return true
 	}
+	told, held := &wire.AccountFact{Released: true, Actor: x.actor}, len(x.positions.inOrder())
+	if held > releasedPerCommand && x.env.Level >= wire.EvidenceLevel {
+		told.MostReleased = releasedPerCommand
+	}
+	if held > 0 || !x.positions.released {
+		x.recordAccountFact(told)
+	}
+	return told.MostReleased == 0
 }
 
 // inOrder leaves out those that hold nothing. It is safe on nil.
@@ -186,7 +199,7 @@ func (t *totals) codePositions(c *codec) {
 	t.positions = cmp.Or(t.positions, &positions{})
 	ps, list := t.positions, t.positions.inOrder()
 	if c.Reading {
-		ps.emptyAll()
+		ps.emptyFirst(0)
 	}
 	c.Byte(new(uint8(positionsTag)))
 	c.Bool(&ps.released)

@@ -23,14 +23,14 @@ import (
 //	decide STEP/EPOCH KEY VALUE [revise]
 //	finish STEP/EPOCH [result=];  release STEP/EPOCH;  expire STEP/EPOCH
 //	claim STEP/EPOCH ID KIND [subject= span=FROM:TO provider= tool= variant= others=N,... request= budget= amount= decide=KEY:VALUE wait]
-//	      [unread=IF_NEEDED|ALWAYS strict lag= dry cancelled=ID,... beside=KIND/SPAN/AMOUNT,...]
+//	      [unread=IF_NEEDED|ALWAYS marks strict lag= dry cancelled=ID,... beside=KIND/SPAN/AMOUNT,...]
 //	      [needs=ID,@KIND[/SPAN],... on-loss replaces=ID swaps=ID amends=ID seq=]
 //	group STEP/EPOCH ID KIND [as claim] + ID KIND [as claim] + ...
 //	report ID OUTCOME [receipt= amount=];  standing [after=];  fence STEP/EPOCH;  calls STEP [older=]
-//	mark STEP/EPOCH ID read|unread
+//	mark STEP/EPOCH ID read|unread|started
 //	import ID KIND [step= span= token= receipt= budget= amount=]
 //	hold FLOOR;  release-hold;  no-cancel PROVIDER;  clock MS;  pad KIB
-//	commit STEP/EPOCH ID [receipt= amount= pending finish result=];  fail STEP/EPOCH ID [declined unread]
+//	commit STEP/EPOCH ID [receipt= amount= pending finish result=];  fail STEP/EPOCH ID [declined unread never-assume]
 //	adopt STEP/EPOCH ID [provisional seq= wait rebase needs=];  cancel STEP/EPOCH ID [seq= wait]
 //	finding ID OUTCOME [receipt= amount= pending manual note= past-bound last-recheck future waited= no-cancel may-be-cancelled corrects=]
 //	set [version= gate=step BUDGET:LIMIT...];  get;  list [after= limit=];  replay
@@ -185,7 +185,7 @@ func (s *script) plainRequest(w words) any {
 	case "fence":
 		return &v1.FenceAttemptRequest{Attempt: w.attempt(), Note: "it hangs"}
 	case "mark":
-		return &v1.MarkRequest{Attempt: w.attempt(), Token: s.token(w[2]), Read: w.has("read")}
+		return &v1.MarkRequest{Attempt: w.attempt(), Token: s.token(w[2]), Read: w.has("read"), Started: w.has("started")}
 	case "import":
 		return &v1.ImportRequest{
 			Task: key.Name, Step: w.text("step"), Intent: &v1.Intent{Kind: w[2], Span: span(w.text("span"))}, Provider: "p",
@@ -196,7 +196,7 @@ func (s *script) plainRequest(w words) any {
 			Attempt: w.attempt(), Token: s.token(w[2]), Receipt: receipt, Amount: w.amount(), Pending: w.has("pending"), Finish: w.has("finish"), Result: result,
 		}
 	case "fail":
-		return &v1.FailRequest{Attempt: w.attempt(), Token: s.token(w[2]), Declined: w.has("declined"), TokenUnread: w.has("unread")}
+		return &v1.FailRequest{Attempt: w.attempt(), Token: s.token(w[2]), Declined: w.has("declined"), TokenUnread: w.has("unread"), NeverAssume: w.has("never-assume")}
 	case "adopt", "cancel":
 		r := &v1.ResolveRequest{
 			Attempt: w.attempt(), Token: s.token(w[2]), Provisional: w.has("provisional"), Seq: w.uint("seq"), WaitMs: w.waitMs(),
@@ -302,7 +302,7 @@ func claimRequest(w words) *v1.ClaimRequest {
 		Provider: cmp.Or(w.text("provider"), "p"), Tool: w.text("tool"), Request: []byte(w.text("request")),
 		Budget: w.text("budget"), Amount: integer(w.text("amount")), WaitMs: w.waitMs(),
 		Strict: w.has("strict"), CancelOnLoss: w.has("on-loss"),
-		StartUnread: v1.StartUnread(v1.StartUnread_value["START_UNREAD_"+w.text("unread")]),
+		StartUnread: v1.StartUnread(v1.StartUnread_value["START_UNREAD_"+w.text("unread")]), MarksStart: w.has("marks"),
 	}
 	r.ToolVariant = uint32(w.uint("variant"))
 	for _, other := range w.list("others") {
@@ -439,7 +439,7 @@ func (s *script) describeClaims(claims ...*v1.Claim) (text string) {
 			when(c.CommitSeq != 0, " #%d by %d", c.CommitSeq, c.CommitEpoch) +
 			when(c.WorkerLagMs != 0, " lag=%d", c.WorkerLagMs) + when(c.SearchOnly, " search-only") + when(c.Fence > 99, " fence=%d", c.Fence) +
 			when(c.Pending, " pending") + when(c.Unfounded, " unfounded") + when(c.Ended, " ended") + when(c.Disputed, " disputed") +
-			when(c.Assumed, " assumed") + when(c.NoCheck, " no-check") + when(c.Grouped, " grouped") + s.describeFollows(c) + "]"
+			when(c.Assumed, " assumed") + when(c.NoCheck, " no-check") + when(c.NeverAssume, " never-assume") + when(c.Grouped, " grouped") + s.describeFollows(c) + "]"
 	}
 	return text
 }

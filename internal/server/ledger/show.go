@@ -74,6 +74,7 @@ func (t presenter) showBareIn(room *wire.AnswerRoom, c *claim) *v1.Claim {
 	s.WorkerLagMs, s.SearchOnly, s.TraceId = c.workerLagMs, c.flags.has(flagFuture) || t.calledOff(c), c.trace.String()
 	s.Pending, s.Unfounded, s.Ended = c.flags.has(flagPending), c.unfounded(), c.flags.has(flagEnded)
 	s.TokenUnread = c.state == inDoubt && c.flags.has(flagUnread)
+	s.NeverAssume = c.failure == unassumable
 	s.NoCheck = c.state == inDoubt && c.flags.has(flagNoCheck)
 	if c.assumed() {
 		s.Assumed, s.AssumedBy = true, c.rare.assumedBy

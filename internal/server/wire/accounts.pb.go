@@ -536,8 +536,9 @@ type AccountFact struct {
 	Settings      *v1.SetAccountRequest  `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"` // With their own version.
 	Actor         string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
 	Reserve       *Reserve               `protobuf:"bytes,3,opt,name=reserve,proto3" json:"reserve,omitempty"`
-	Released      bool                   `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"` // The task no longer counts at any account.
-	Starts        []*PeriodStart         `protobuf:"bytes,5,rep,name=starts,proto3" json:"starts,omitempty"`      // From level 7 on, among an account's settings.
+	Released      bool                   `protobuf:"varint,4,opt,name=released,proto3" json:"released,omitempty"`                             // The task no longer counts at any account.
+	Starts        []*PeriodStart         `protobuf:"bytes,5,rep,name=starts,proto3" json:"starts,omitempty"`                                  // From level 7 on, among an account's settings.
+	MostReleased  uint32                 `protobuf:"varint,6,opt,name=most_released,json=mostReleased,proto3" json:"most_released,omitempty"` // With released, from level 8 on: only so many of its positions go, and later facts release the rest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +606,13 @@ func (x *AccountFact) GetStarts() []*PeriodStart {
 		return x.Starts
 	}
 	return nil
+}
+
+func (x *AccountFact) GetMostReleased() uint32 {
+	if x != nil {
+		return x.MostReleased
+	}
+	return 0
 }
 
 // When one of an account's periods begins. See package calendar for their numbers.
@@ -796,13 +804,14 @@ const file_wire_accounts_proto_rawDesc = "" +
 	"\abecause\x18\x02 \x01(\x0e2\x1c.intentledger.wire.NoBecauseR\abecause\x122\n" +
 	"\aaccount\x18\x03 \x01(\v2\x18.intentledger.v1.AccountR\aaccount\x123\n" +
 	"\x06holder\x18\x04 \x01(\v2\x1b.intentledger.v1.SlotHolderR\x06holder\x12>\n" +
-	"\fholder_state\x18\x05 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\vholderState\"\xed\x01\n" +
+	"\fholder_state\x18\x05 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\vholderState\"\x92\x02\n" +
 	"\vAccountFact\x12>\n" +
 	"\bsettings\x18\x01 \x01(\v2\".intentledger.v1.SetAccountRequestR\bsettings\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x124\n" +
 	"\areserve\x18\x03 \x01(\v2\x1a.intentledger.wire.ReserveR\areserve\x12\x1a\n" +
 	"\breleased\x18\x04 \x01(\bR\breleased\x126\n" +
-	"\x06starts\x18\x05 \x03(\v2\x1e.intentledger.wire.PeriodStartR\x06starts\">\n" +
+	"\x06starts\x18\x05 \x03(\v2\x1e.intentledger.wire.PeriodStartR\x06starts\x12#\n" +
+	"\rmost_released\x18\x06 \x01(\rR\fmostReleased\">\n" +
 	"\vPeriodStart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x03R\x06number\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\xa9\x01\n" +

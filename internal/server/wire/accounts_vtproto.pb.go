@@ -217,6 +217,7 @@ func (m *AccountFact) CloneVT() *AccountFact {
 	r.Actor = m.Actor
 	r.Reserve = m.Reserve.CloneVT()
 	r.Released = m.Released
+	r.MostReleased = m.MostReleased
 	if rhs := m.Settings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.SetAccountRequest }); ok {
 			r.Settings = vtpb.CloneVT()
@@ -591,6 +592,9 @@ func (this *AccountFact) EqualVT(that *AccountFact) bool {
 				return false
 			}
 		}
+	}
+	if this.MostReleased != that.MostReleased {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1156,6 +1160,11 @@ func (m *AccountFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MostReleased != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MostReleased))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Starts) > 0 {
 		for iNdEx := len(m.Starts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Starts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1550,6 +1559,9 @@ func (m *AccountFact) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MostReleased != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MostReleased))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2986,6 +2998,25 @@ func (m *AccountFact) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostReleased", wireType)
+			}
+			m.MostReleased = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MostReleased |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4682,6 +4713,25 @@ func (m *AccountFact) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostReleased", wireType)
+			}
+			m.MostReleased = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MostReleased |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

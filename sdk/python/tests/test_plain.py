@@ -1,10 +1,13 @@
 """Effects that are not sales: mails with no check, mere order, and the refund of a sale from outside."""
 
+import asyncio
+import threading
 import time
 
 import pytest
 
 import intentledger as il
+from intentledger._core.cluster import Cluster
 
 SALE = il.Intent("payment")
 
@@ -74,3 +77,71 @@ def test_a_mail_comes_after_the_refund_of_an_outside_sale(ledger, task):
 
     assert ledger.run(task, "support", work) == ["30 of ch_1", "sent"]
     assert (sent, ledger.standing(task).totals["payment"], ledger.get_task(task).open) == (["ann"], 70, [])
+
+
+class ModelRetry(Exception):
+    """Pydantic AI's, which the SDK knows by its name."""
+
+
+async def unawaited():
+    pass
+
+
+def raising(error):
+    def tool():
+        raise error
+
+    return tool
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize(
+    "rest", [raising(ModelRetry()), raising(KeyError("to")), raising(il.Invalid("bad")), unawaited, lambda: (yield)]
+)
+def test_an_error_that_shows_no_send_is_left_to_a_person_and_never_sent_again(ledger, task, rest):
+    ledger.set_provider(provider := il.Provider(task, if_unknown="assume_done"))
+    sent = []
+
+    @il.protect(provider=provider, intent=il.Intent("mail"), name="mail")
+    def mail(grant):
+        sent.append(grant.token)
+        return rest()
+
+    for expected in (il.Parked, ModelRetry), il.Parked:
+        with pytest.raises(expected):
+            ledger.run(task, "notify", lambda _: mail(), patience=600)
+    assert [(claim.token, claim.state) for claim in ledger.get_task(task).open] == [(*sent, "in_doubt")]
+
+
+def test_a_call_that_is_assumed_is_logged_with_its_error(ledger, task, caplog):
+    ledger.set_provider(provider := il.Provider(task, if_unknown="assume_done"))
+    ledger.run(task, "notify", lambda _: mailer(provider, [])("unclear"))
+    assert "assumed done" in caplog.text and "TimeoutError" in caplog.text
+
+
+def test_a_mail_whose_receipt_cannot_be_stored_has_been_sent(ledger, task):
+    ledger.set_provider(provider := il.Provider(task, if_unknown="assume_done"))
+    step = ledger.step(task, "notify")
+    assert step.perform(il.Intent("mail"), lambda _: object(), provider=provider, request="hello") is None
+
+
+def test_a_decline_is_sent_until_it_is_heard(ledger, task, monkeypatch):
+    away, do = threading.Event(), Cluster.do
+
+    async def unless_away(cluster, *args, **options):
+        if away.is_set():
+            await asyncio.sleep(0.01)
+            raise il.Unavailable("no answer")
+        return await do(cluster, *args, **options)
+
+    def declining(_grant):
+        away.set()
+        raise il.Declined
+
+    monkeypatch.setattr(Cluster, "do", unless_away)
+    ledger.set_provider(provider := il.Provider(task, if_unknown="assume_done"))
+    step, terms = ledger.step(task, "notify", takeover=True), dict(provider=provider, request="hello")
+    with pytest.raises(il.Unavailable):
+        step.perform(il.Intent("mail"), declining, **terms)
+    away.clear()
+    assert step.perform(il.Intent("mail"), lambda _: "sent", **terms) == "sent"

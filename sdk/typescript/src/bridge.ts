@@ -12,6 +12,7 @@ import { Table } from "./table.js";
 import { batching, type LeaseOrder, type Notice, type Question, type Reply, type Request, type Settings } from "./thread/messages.js";
 import { encodeOp, type OpInit } from "./thread/op.js";
 import { traceparent } from "./tracing.js";
+import { UnheardFails } from "./unsent.js";
 import { Wire } from "./wire.js";
 
 export type Method = OpInit["case"];
@@ -31,13 +32,14 @@ export interface SendOptions {
 }
 
 /** As much of a Bridge as an attempt uses. */
-export type Channel = Pick<Bridge, "send" | "codec" | "closed" | "probe" | "newLease" | "dropLease" | "confirmLease" | "catchUp"> & Partial<Pick<Bridge, "flush">>;
+export type Channel = Pick<Bridge, "send" | "codec" | "closed" | "probe" | "newLease" | "dropLease" | "confirmLease" | "catchUp"> & Partial<Pick<Bridge, "flush" | "unheard" | "warn">>;
 
 /** The caller's side of the network thread. It keeps the process alive only while someone waits. */
 export class Bridge {
   probe: Probe | undefined;
   /** Aborts once the thread has loaded its code, or has failed to. */
   readonly started = new Stop();
+  readonly unheard: UnheardFails;
   /** While a test has the client frozen: the sending and hearing that is put off. */
   #putOff: (() => void)[] | undefined;
   readonly #port: MessagePort;
@@ -53,7 +55,9 @@ export class Bridge {
   constructor(
     settings: Settings,
     readonly codec: Codec,
+    readonly warn: (message: string) => void = console.warn,
   ) {
+    this.unheard = new UnheardFails(this, settings.retryMs);
     const { port1, port2 } = new MessageChannel();
     this.#port = port1;
     const post = batching(port1, queueMicrotask); // The caller's code may block this thread next.

@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 import { type Claim, claimOf } from "./claim.js";
 import { invalid, isCode, LedgerError, must } from "./errors.js";
 import { type Claim as WireClaim, type ClaimResponse, IfDiffers, type StartUnread, Succession } from "./gen/intentledger/v1/ledger_pb.js";
-import { startUnread } from "./grant.js";
+import { marksFor } from "./grant.js";
 import type { Journal, Note } from "./journal.js";
 import type { Flight, Life, TurnRef } from "./life.js";
 import type { Shown } from "./needs.js";
@@ -16,7 +16,7 @@ import { MIN_ROUND_MS, type Wait } from "./wait.js";
 /** The first at which every node heeds a claim's `after`. */
 const ORDER_LEVEL = 7;
 
-type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; seen: string; turn?: TurnRef; startUnread: StartUnread };
+type Member = Slot & { claimId: string; decisions: Note[]; traceId: string; seen: string; turn?: TurnRef; startUnread: StartUnread; marksStart: boolean };
 
 /** A Claim, or if it is grouped, a ClaimAll. */
 interface Request {
@@ -34,10 +34,12 @@ export interface Answer {
   /** Of a batch's item: an earlier attempt was declined it, and then chose another. */
   declined: boolean;
   needsToken: boolean;
-  /** The ledger voids the claim unless it is told that the token has been read. */
+  /** The ledger voids the claim unless it is told that the token has been read, or that the call starts. */
   unread: boolean;
   /** A search that misses would void it, and its provider takes calls without the token. */
   searched: boolean;
+  /** A call that comes late may be taken for absent. */
+  bounded: boolean;
   claim: Claim;
   needs: Claim[];
   /** What stands in the claim's place, if that has since been amended. */
@@ -48,7 +50,7 @@ export interface Answer {
   payloads: Pick<WireClaim, "request" | "amended">;
 }
 
-export type Granted = Pick<Answer, "needsToken" | "unread" | "searched" | "claim" | "needs" | "payloads">;
+export type Granted = Pick<Answer, "needsToken" | "unread" | "searched" | "bounded" | "claim" | "needs" | "payloads">;
 
 /**
  * Gets an attempt's grants, and clears what stands in their way.
@@ -125,7 +127,7 @@ export class Claimer {
 
   async #claim(flight: Flight, slots: Slot[], grouped: boolean, kind: ProviderKind | undefined, spans: WaitSpans): Promise<Answer[]> {
     const wait = this.life.wait(flight);
-    const withNewIds = () => slots.map((slot) => ({ ...slot, claimId: randomUUID(), startUnread: startUnread(kind) }));
+    const withNewIds = () => slots.map((slot) => ({ ...slot, claimId: randomUUID(), ...marksFor(kind) }));
     // An id outlives refusals, so that a late copy of a refused request is a mere repeat.
     let named: Omit<Member, "decisions" | "traceId" | "seen">[] = withNewIds();
     const amendment = amendmentOf(slots[0]);
@@ -170,11 +172,11 @@ export class Claimer {
     }
   }
 
-  #answerOf({ granted, differs, declined, needsToken, unread, searched, claim, needs, amendedTo, advice }: ClaimResponse, slot: Slot): Answer {
+  #answerOf({ granted, differs, declined, needsToken, unread, searched, bounded, claim, needs, amendedTo, advice }: ClaimResponse, slot: Slot): Answer {
     const { codec } = this.life.bridge;
     const payloads = { request: slot.request ?? new Uint8Array(), amended: claim?.amended ?? [] };
     const read = (wire?: WireClaim) => claimOf(codec, wire);
-    return { slot, granted, differs, declined, needsToken, unread, searched, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo) };
+    return { slot, granted, differs, declined, needsToken, unread, searched, bounded, advice, payloads, claim: read(claim), needs: needs.map(read), amendedTo: amendedTo && read(amendedTo) };
   }
 
   /**

@@ -12,11 +12,11 @@ import { abortable, GRACE_MS, ignore, onAbort, Stop } from "./signals.js";
 
 /**
  * Asks for a grant that no check completes until its token has been read. A fencing provider's check makes no
- * call, and `grant.token` could not wait for the read to be recorded.
+ * call, and `grant.token` could not wait for the read to be recorded. At any other provider the call's start is recorded, if the ledger asks.
  */
-export function startUnread(kind: ProviderKind | undefined): StartUnread {
-  if (kind === undefined) return StartUnread.IF_NEEDED;
-  return kind === "idempotent" ? StartUnread.ALWAYS : StartUnread.UNSPECIFIED;
+export function marksFor(kind: ProviderKind | undefined): { startUnread: StartUnread; marksStart: boolean } {
+  if (kind === undefined) return { startUnread: StartUnread.IF_NEEDED, marksStart: true };
+  return { startUnread: kind === "idempotent" ? StartUnread.ALWAYS : StartUnread.UNSPECIFIED, marksStart: false };
 }
 
 export function orderOf(claim: Claim, request?: unknown): Order {
@@ -75,7 +75,7 @@ export class GrantState {
   ) {
     // The ledger does not say which kind the provider is, so the stricter one is assumed. A grant that is marked unread
     // is always treated so, even if the kind has been learnt since it was asked for.
-    const assumed = group.some(({ needsToken, unread }) => unread || (needsToken && !kind)) ? "idempotent" : undefined;
+    const assumed = group.some(({ needsToken, unread }) => (kind ? unread : needsToken)) ? "idempotent" : undefined;
     // An observed tool may still send a key of its own, so an unread token proves nothing.
     this.#kind = life.observed ? undefined : (assumed ?? kind);
   }
@@ -107,7 +107,16 @@ export class GrantState {
     return this.#kind === undefined && this.group.some(({ searched }) => searched);
   }
 
-  async markStarted(): Promise<void> {
+  /** Whether the ledger voids the claims, unless it is told before the call starts. */
+  get marksStart(): boolean {
+    return this.#kind === undefined && this.group.some(({ unread }) => unread);
+  }
+
+  markStart(): Promise<void> {
+    return this.#mark(true);
+  }
+
+  async markSearched(): Promise<void> {
     await Promise.all(this.group.map(async ({ claim: { token } }) => must(await this.life.send("mark", { token, started: true }, this.flight))));
   }
 
@@ -221,7 +230,11 @@ export class GrantState {
     }
     try {
       // Until the ledger knows of the read, it would void the claim of a call that went out.
-      if (this.#kind === "idempotent" && this.#state === "unread") await (this.#markingRead ??= this.#mark(true));
+      if (this.#kind === "idempotent" && this.#state === "unread") {
+        await (this.#markingRead ??= this.#mark(true));
+        // The answer may have been slow, and a retry may have been told meanwhile that the call is absent.
+        if (this.group.some(({ bounded }) => bounded)) await this.life.whenFresh(this.flight, ignore);
+      }
     } catch (cause) {
       if (this.sealIfUnused()) throw sealed(cause);
     }

@@ -136,6 +136,7 @@ export class Life {
     let lost = 0;
     let uncompared: LedgerError | undefined;
     this.signal.throwIfAborted();
+    if (this.bridge.unheard?.has(task)) await this.bridge.unheard.heard(task, this.signal);
     for (const wait = this.wait(this.signal); ; ) {
       const turn = turnstile();
       if (turn) request.backlog = await abortable(turn, this.signal);
@@ -169,7 +170,7 @@ export class Life {
       if (mayBeOfClaim && input === undefined) uncompared = answer; // Only an input could show that a finished step was this job.
       if (mayBeOfClaim) continue; // Its call is then told of that fault.
       if (late && answer.code === "fenced" && lost < MAX_LOST_BEGINS) {
-        // That attempt has done nothing. Another may have followed it, which this one must not fence.
+        // That attempt has started no call. Another may have followed it, which this one must not fence.
         request.takeover = false;
         this.#attemptId = randomUUID();
         lost++;
@@ -214,7 +215,7 @@ export class Life {
   /**
    * Sends a Commit or Fail. Only this process knows what they say, so they outlast the signal
    * a little. If one still has no answer the attempt ends, so that the lease runs out and the
-   * claim is checked, rather than staying claimed.
+   * claim is checked, rather than staying claimed. Word that a call was not made then goes on in the background.
    */
   async report<M extends "commit" | "fail">(method: M, request: RequestOf<M>, signal: Signal): Promise<ResponseOf<M> | LedgerError> {
     const late = new Stop();
@@ -222,6 +223,8 @@ export class Life {
     try {
       return await this.send(method, request, late);
     } catch (error) {
+      const { token, declined, tokenUnread, neverAssume } = request as RequestOf<"fail">;
+      if (declined || neverAssume) this.bridge.unheard?.add(this.ref.task, { attempt: this.ref, token, declined, tokenUnread, neverAssume });
       this.end(error);
       throw error;
     } finally {
@@ -328,7 +331,10 @@ export class Life {
         const unused = this.firstCall?.granted?.claim; // It would otherwise fall in doubt.
         if (unused) await this.send("fail", { token: unused.token, declined: true }, late);
         // After a whole lease the step is free anyway.
-        const answer = await within(this.step.leaseMs, late, (signal) => this.send("release", {}, signal));
+        const answer = await within(this.step.leaseMs, late, async (signal) => {
+          if (this.bridge.unheard?.has(this.ref.task)) await this.bridge.unheard.heard(this.ref.task, signal);
+          return this.send("release", {}, signal);
+        });
         if (!isCode(answer, "fenced")) must(answer);
       });
     } finally {

@@ -3,7 +3,7 @@ import { randomUUID } from "node:crypto";
 import type { Channel, RequestOf } from "./bridge.js";
 import { must } from "./errors.js";
 import type { ClaimResponse } from "./gen/intentledger/v1/ledger_pb.js";
-import { startUnread } from "./grant.js";
+import { marksFor } from "./grant.js";
 import type { Life } from "./life.js";
 import { type Asked, type Plan, planOf } from "./plan.js";
 import type { ProviderKind } from "./provider.js";
@@ -30,7 +30,7 @@ export function firstCallOf(life: Life, effect: Asked, kind: ProviderKind | unde
     const plan = planOf(life, effect);
     const { slot } = plan;
     const workerTimeMs = BigInt(Math.floor(Date.now()));
-    const claim = { claimId: randomUUID(), seq: 1n, raisesSeq: true, workerTimeMs, traceId, strict: true, standsAlone: life.standsAlone, startUnread: startUnread(kind), ...slot };
+    const claim = { claimId: randomUUID(), seq: 1n, raisesSeq: true, workerTimeMs, traceId, strict: true, standsAlone: life.standsAlone, ...marksFor(kind), ...slot };
     claim.follows &&= Object.assign({ seq: 1n }, claim.follows);
     if (plan.price) return { effect, plan, compare: { ...claim, request: plan.request, dry: { needsOnly: true } } };
     // An older node would ignore its order.

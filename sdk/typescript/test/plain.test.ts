@@ -1,10 +1,12 @@
 // Effects that are not sales: mails with no check, mere order, and the refund of a sale from outside.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Attempt, Effect, Provider } from "intentledger";
+import { type Attempt, Declined, type Effect, LedgerError, type Provider } from "intentledger";
+import type * as Bridges from "../dist/bridge.js";
 import { fixture } from "./hotel.js";
 
-const { ledger, trip } = await fixture();
+const { Bridge } = (await import(new URL("../../dist/bridge.js", import.meta.url).href)) as typeof Bridges;
+const { ledger, trip, warnings } = await fixture();
 
 async function mailing(settings: Omit<Provider, "name">) {
   const { step } = await trip();
@@ -55,4 +57,43 @@ test("a mail comes after the refund of an outside sale", async () => {
     await mail(attempt, "ann", order);
   });
   assert.deepEqual([sent, await listed()], [["ann"], []]);
+});
+
+test("an error that shows no send is left to a person, and the mail is never sent again", async () => {
+  const pause = Object.assign(new Error("wait for a yes"), { name: "GraphInterrupt" });
+  function* stream() {
+    yield "sent";
+  }
+  for (const rest of [() => Promise.reject(pause), () => Promise.reject(new TypeError("when.toISOString is not a function")), stream]) {
+    const { step, mail, sent } = await mailing({ ifUnknown: "assume_done" });
+    const run = () => ledger.run(step, (attempt) => mail(attempt, "ann", { call: () => (sent.push("ann"), rest() as never) }));
+    await assert.rejects(run());
+    await assert.rejects(run(), { parked: true });
+    assert.deepEqual([sent, (await ledger.getTask(step.task)).open.map(({ state }) => state)], [["ann"], ["in_doubt"]]);
+  }
+});
+
+test("a failed fetch is assumed, and logged with its error", async () => {
+  const { step, mail } = await mailing({ ifUnknown: "assume_done" });
+  const call = () => Promise.reject(new TypeError("fetch failed", { cause: new Error("ECONNRESET") }));
+  assert.equal(await ledger.run(step, async (attempt) => (await mail(attempt, "ann", { call })).claim.assumed), true);
+  assert.match(warnings.join(), /assumed done.*fetch failed/);
+});
+
+test("a generator is refused as it is protected", () => {
+  function* call() {
+    yield "sent";
+  }
+  assert.throws(() => ledger.protect({ name: "mail", provider: "mail", intent: { kind: "mail" }, call }), { code: "invalid", message: /generator/ });
+});
+
+test("a decline is sent until it is heard", async (t) => {
+  const { step, mail } = await mailing({ ifUnknown: "assume_done" });
+  function declining(): never {
+    t.mock.method(Bridge.prototype, "send", () => Promise.reject(new LedgerError("unavailable", "no answer")));
+    throw new Declined("connection refused");
+  }
+  await assert.rejects(ledger.run(step, (attempt) => mail(attempt, "ann", { call: declining })), { code: "unavailable" });
+  t.mock.restoreAll();
+  assert.equal(await ledger.run({ ...step, takeover: true }, async (attempt) => (await mail(attempt, "ann")).receipt), "sent");
 });

@@ -34,7 +34,7 @@ from .errors import Ended, Invalid
 
 T = TypeVar("T")
 _STOPS_WITHIN = 4 * GRACE
-"""The observer and the jobs each get a grace. A core that takes longer is waiting for the thread that closes it."""
+"""The observer, the jobs and unheard Fails each get a grace. A slower core is waiting for the thread that closes it."""
 
 
 class _End(NamedTuple):
@@ -119,6 +119,7 @@ class _CoreThread:
             scope.cancel(closed)
         if self._jobs:
             await asyncio.wait(self._jobs.values(), timeout=GRACE)
+        await self._cluster.unheard.drain(GRACE)
 
     def launch(self, work: Work[Any], scope: Scope, post: Callable[[Mail], object]) -> None:
         if self.closing.is_set():

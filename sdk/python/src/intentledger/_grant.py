@@ -61,6 +61,8 @@ class Grant(HasPart):
         self._given_up: list[Unavailable] = []
         """What the tool was told of an outage, if anything. Copies share it."""
         self._in_batch = False
+        self._has_answered = False
+        """Its tool has run to its end, and returned a receipt."""
         self._stop = Latch()
         self._needs: list[Claim] = []
         self._granted: pb.Claim | None = None

@@ -1,6 +1,7 @@
 """The hand-over of a grant to the caller's thread, and of the call's outcome back to the core."""
 
 import asyncio
+import inspect
 import threading
 from collections.abc import Callable
 from types import AsyncGeneratorType, GeneratorType
@@ -14,6 +15,9 @@ from ..errors import Ended, Fenced, Invalid
 from .inbox import soon
 from .leases import Lease
 from .scope import Scope
+from .unsent import shows_no_send
+
+NO_GENERATOR = "a protected tool cannot be a generator: its body has not run when it returns"
 
 
 class Abandoned(Ended):
@@ -44,7 +48,10 @@ Outcome = Receipt | BaseException
 def _receipt(grant: Grant, returned: object, observed: bool) -> Receipt:
     value = returned.receipt if isinstance(returned, Pending) else returned
     if isinstance(value, AsyncGeneratorType) or (isinstance(value, GeneratorType) and value.__name__ != "<genexpr>"):
-        raise Invalid("a protected tool cannot be a generator: its body has not run when it returns")
+        raise Invalid(NO_GENERATOR)
+    if inspect.isawaitable(value):
+        raise Invalid("a protected tool returned what it had to await. If a decorator wraps it, make that async too")
+    grant._has_answered = True
     try:
         data = payload("receipt", value)
     except Exception:
@@ -121,6 +128,10 @@ class Call:
         if is_signal(error):
             self.signal = error
         self._report([error] * len(self.grants))
+
+    def shows_no_send(self, grant: Grant, error: BaseException) -> bool:
+        """Whether an error must not be taken for a call that left. A bad receipt shows that one did."""
+        return not grant._has_answered and error is not self._scope.cause and shows_no_send(error)
 
     def stop(self) -> None:
         """For when its scope is cancelled."""

@@ -2,6 +2,8 @@
 
 - A tool reads its token. Until then the claim is unread, and is voided if its attempt ends. So an idempotent
   provider's check makes no call that the tool had never sent.
+- At a provider with no search to go by, a tool is about to start. Until then the claim is unread too, so it is never
+  assumed, and waits for no person.
 - At a lookup provider, a tool starts, and reads its token. Between the two it may call without the token, so a search
   that misses frees nothing.
 - A tool has set `grant.charged`.
@@ -30,19 +32,20 @@ class Marks(NoMarks):
     It keeps no grant. That would be a cycle, and leave the whole attempt for the garbage collector to find.
     """
 
-    def __init__(self, a: AttemptState, call: Call, *, starts_unread: bool, searched: bool) -> None:
+    def __init__(self, a: AttemptState, call: Call, *, starts_unread: bool, searched: bool, bounded: bool) -> None:
         self._a, self._tokens = a, [grant._token for grant in call.grants]
         self._loop = asyncio.get_running_loop()
         self._scopes: list[Scope] = []
         self._over = False
         self._sending_amount: asyncio.Lock | None = None
         self._met_outage = False
-        self._starts_unread, self._searched = starts_unread, searched
+        self._starts_unread, self._searched, self._bounded = starts_unread, searched, bounded
         for grant in call.grants:
             grant._marks = self
 
     async def start(self, scope: Scope) -> None:
-        requests = [pb.MarkRequest(attempt=self._a.ref, token=token, started=True) for token in self._tokens]
+        ref, searched = self._a.ref, self._searched
+        requests = [pb.MarkRequest(attempt=ref, token=t, started=searched, read=not searched) for t in self._tokens]
         await scope.each([partial(self._a.do, request=request, response=pb.MarkResponse) for request in requests])
 
     async def vouch(self) -> None:
@@ -92,6 +95,8 @@ class Marks(NoMarks):
 
     async def _mark_tokens(self) -> None:
         await self._send([pb.MarkRequest(attempt=self._a.ref, token=token, read=True) for token in self._tokens])
+        if self._bounded:  # The answer may have been slow, and a retry told meanwhile that the call is absent.
+            await self._a.confirm_lease(self._scopes[-1])
 
     async def _mark_amount(self, request: pb.MarkRequest, before_call: bool) -> None:
         self._sending_amount = self._sending_amount or asyncio.Lock()

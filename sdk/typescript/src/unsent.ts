@@ -1,0 +1,64 @@
+// Keeps the ledger from taking a call for made that was not: which errors show no send, and word of that until it is heard.
+import type { Bridge, RequestOf } from "./bridge.js";
+import { isCode, isControlFlow, LedgerError, messageOf } from "./errors.js";
+import { abortable, GRACE_MS, ignore, type Signal, sleep, within } from "./signals.js";
+import { MIN_ROUND_MS } from "./wait.js";
+
+/**
+ * True of a framework's pause, the SDK's own error and a mistake in the program. The tool may have sent first, so a person must look.
+ * A call that is cancelled is like one that timed out. So is a failed `fetch`, whose TypeError has a cause.
+ */
+export function showsNoSend(error: unknown): boolean {
+  if (!(error instanceof Error) || error.name === "CancelledFailure") return false;
+  return isControlFlow(error) || error instanceof LedgerError || error instanceof ReferenceError || (error instanceof TypeError && error.cause === undefined);
+}
+
+/** Those that their callers have stopped waiting for: at most one for each call that an outage has met. */
+export class UnheardFails {
+  readonly #byTask = new Map<string, Map<string, Promise<void>>>();
+
+  constructor(
+    private readonly bridge: Pick<Bridge, "send" | "warn">,
+    private readonly retryMs: number,
+  ) {}
+
+  /** Sends it in the background, for as long as the client is open. */
+  add(task: string, request: RequestOf<"fail">): void {
+    const token = request.token ?? "";
+    const fails = this.#byTask.get(task) ?? new Map<string, Promise<void>>();
+    if (fails.has(token)) return;
+    const heard = this.#persist(request).catch((error: unknown) => this.bridge.warn(`intentledger: the ledger never heard how the call under ${token} of task ${JSON.stringify(task)} failed, and may take it for made: ${messageOf(error)}`));
+    const forget = () => void (fails.delete(token), fails.size === 0 && this.#byTask.delete(task));
+    this.#byTask.set(task, fails.set(token, heard.finally(forget)));
+  }
+
+  has(task: string): boolean {
+    return this.#byTask.has(task);
+  }
+
+  /** Until then the end of their attempt could have their calls assumed. */
+  async heard(task: string, signal: Signal): Promise<void> {
+    await within(this.retryMs, signal, (limited) => abortable(Promise.all(this.#byTask.get(task)?.values() ?? []), limited)).catch((cause: unknown) => {
+      signal.throwIfAborted();
+      throw new LedgerError("unavailable", "the ledger has not answered word that an earlier call of the task was not made", { cause });
+    });
+  }
+
+  async drain(): Promise<void> {
+    const all = [...this.#byTask.values()].flatMap((fails) => [...fails.values()]);
+    if (all.length > 0) await within(GRACE_MS, undefined, (brief) => abortable(Promise.all(all), brief)).catch(ignore);
+  }
+
+  /** It is heeded even if it is refused as fenced. */
+  async #persist(request: RequestOf<"fail">): Promise<void> {
+    for (;;) {
+      try {
+        await this.bridge.send("fail", request, { idle: true });
+        return;
+      } catch (error) {
+        if (!isCode(error, "unavailable", "overloaded")) throw error;
+        await sleep(MIN_ROUND_MS, undefined, true);
+      }
+    }
+  }
+}
