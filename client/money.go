@@ -63,7 +63,7 @@ type Outside struct {
 	Key     string // The provider's id for it.
 	Amount  int64
 	Receipt []byte
-	Failed  bool   // It was recorded before, and has failed since.
+	Failed  bool   // It has failed. If it may not be on record yet, give its Amount too.
 	Task    string // As in a Report.
 }
 
@@ -74,6 +74,8 @@ func (c *Client) Record(ctx context.Context, o Outside) (*Claim, error) {
 	req := &v1.ReportRequest{Token: o.Of, Task: o.Task, Outcome: ReportEnded, Terms: &v1.Terms{Purpose: o.Purpose, Key: o.Key}}
 	if !o.Failed {
 		req.Outcome, req.Amount, req.Receipt = ReportConfirmed, &o.Amount, o.Receipt
+	} else if o.Amount != 0 {
+		req.Amount = &o.Amount
 	}
 	res, err := c.Do(ctx, &v1.Op{Request: &v1.Op_Report{Report: req}})
 	return res.GetReport().GetClaim(), err

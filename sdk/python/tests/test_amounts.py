@@ -356,6 +356,26 @@ def test_a_batch_that_prices_and_sends_one_item_at_a_time_keeps_to_its_budget(le
     assert ledger.get_task(task).open == []
 
 
+def test_no_check_buys_a_batchs_first_item_once_its_price_was_refused(ledger, task):
+    sold = {}
+    check = il.checks.idempotent(lambda claim: sold.setdefault(claim.token, claim.request), key_life=3600)
+    ledger.set_provider(shop := il.Provider(task, check=check, keys_per_item=True))
+    ledger.serve(shop)
+
+    def buy(grant):
+        try:
+            grant.charged = {"bob": 800, "ann": 300}[grant.request]
+        except il.OverBudget as refusal:
+            return refusal
+        return sold.setdefault(grant.token, grant.request)
+
+    seats = [il.Item(il.Intent("seat", who), request=who, amount=100, budget="trip") for who in ("bob", "ann")]
+    ledger.set_task(task, budgets={"trip": 500})
+    with ledger.begin(task, "seats") as attempt:
+        ends = attempt.perform_all(seats, lambda grants: list(map(buy, grants)), provider=shop)
+    assert ([type(end) for end in ends], list(sold.values())) == ([il.OverBudget, il.Performed], ["ann"])
+
+
 def test_a_batch_that_is_priced_after_its_one_call_keeps_every_receipt(ledger, task, bank):
     def buy(grants):
         bank.charge(grants[0].token, 1100)

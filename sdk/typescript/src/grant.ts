@@ -173,9 +173,9 @@ export class GrantState {
     return this.#kind === undefined && this.#state === "unread" && (this.life.observed || !this.#fenceRead);
   }
 
-  /** Whether it is certain that no call was sent. If so, none will be. Only at a provider of a known kind does every call carry the token. */
+  /** Whether it is certain that no call was sent. If so, none will be. A call carries the token at a provider of a known kind, or if it has asked for one. */
   sealIfUnused(): boolean {
-    if (this.#kind && this.#state !== "read") this.#state = "sealed";
+    if ((this.#kind || this.#withheld.size > 0) && this.#state !== "read") this.#state = "sealed";
     return this.#state === "sealed";
   }
 
@@ -188,7 +188,7 @@ export class GrantState {
     return (this.#markingUnread ??= this.#mark(false).catch(ignore));
   }
 
-  /** Whether an item was not sent, since its price kept its token back after another item had gone. */
+  /** Whether an item was not sent, since its price kept its token back. */
   wasWithheld(token: string): boolean {
     return this.#withheld.has(token);
   }
@@ -219,14 +219,15 @@ export class GrantState {
       for (const [item, amount] of this.#charged) if (isCode(this.#unrecorded.get(item), "over_budget")) this.#charge(item, amount);
       await this.charging;
     }
-    const [failure] = this.#unrecorded.values();
-    if (failure && this.#state !== "read") {
-      this.#state = "sealed";
-      throw failure as Error;
-    }
     if (this.#unrecorded.has(token) && this.group.length > 1 && !this.#given.has(token)) {
       this.#withheld.add(token);
       throw this.#unrecorded.get(token);
+    }
+    // One token may carry all the items, but for those whose own tokens the call was refused.
+    const [, failure] = [...this.#unrecorded].find(([item]) => !this.#withheld.has(item)) ?? [];
+    if (failure && this.#state !== "read") {
+      this.#state = "sealed";
+      throw failure as Error;
     }
     try {
       // Until the ledger knows of the read, it would void the claim of a call that went out.

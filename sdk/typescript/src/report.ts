@@ -23,7 +23,7 @@ export interface ReportOptions {
 export interface RecordOptions extends ReportOptions, Pick<Terms, "releasesRest"> {
   /** The provider's id for it. */
   key: string;
-  /** Its own, without a sign. */
+  /** Its own: 80 for a refund of 80. An `add` that lowers the price is below 0. */
   amount?: number;
   /** It has failed after all. */
   failed?: boolean;
@@ -39,7 +39,7 @@ export async function report(bridge: Bridge, token: string, outcome: ReportOutco
     token: text("token", token),
     outcome: Report[oneOf("the outcome", outcome, OUTCOMES).toUpperCase() as Uppercase<ReportOutcome>],
     receipt: receipt === undefined ? undefined : encode(bridge.codec, "receipt", receipt),
-    amount: amount === undefined ? undefined : integer("the amount", amount, 0n),
+    amount: amount === undefined ? undefined : integer("the amount", amount, terms.purpose === "add" ? undefined : 0n),
     task: text("task", task ?? ""),
     terms: wireTerms(terms),
   };

@@ -261,6 +261,22 @@ for (const catches of [false, true]) {
   });
 }
 
+test("a batch goes on if its first item passes its budget", async () => {
+  const { hotel, step } = await trip();
+  await ledger.setTask(step.task, { budgets: { trip: 700 } });
+  const effects = ["bob", "ann"].map((subject) => ({ intent: { kind: "flight", subject }, request: subject, amount: 200, budget: "trip" }));
+  const call = async (grants: Grant[]) => {
+    const outcomes = [];
+    for (const grant of grants) {
+      grant.charged(grant.request === "bob" ? 900 : 210);
+      outcomes.push(await hotel.book(grant).catch((error: unknown) => error as Error));
+    }
+    return outcomes;
+  };
+  const ends = await ledger.run({ ...step, allowUndone: true }, async (attempt) => (await attempt.performAll({ provider: hotel, effects, call })).map(({ status }) => status));
+  assert.deepEqual([ends, (await ledger.standing(step.task)).totals.flight], [["rejected", "fulfilled"], 210]);
+});
+
 test("what a batch was charged under one token is recorded, even past its budget", async () => {
   const { hotel, step } = await trip();
   await ledger.setTask(step.task, { budgets: { trip: 500 } });

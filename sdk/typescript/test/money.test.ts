@@ -61,6 +61,12 @@ test("a refund that was made outside is recorded once, and is not charged again"
   assert.deepEqual([bank.balance("usd").paid, (await ledger.standing(task)).totals.payment], [430, 430]);
 });
 
+test("a price that was lowered outside is recorded as an add below 0", async () => {
+  const { pay, step } = await open();
+  const [charge = ""] = await step("pay", pay({ purpose: "charge", amount: 300 }));
+  assert.equal((await ledger.record(charge, "add", { key: "adj_1", amount: -50 })).paid, 250);
+});
+
 test("a caught refusal of a refund finishes no step", async () => {
   const { task, pay, step } = await open();
   await step("pay", pay({ purpose: "charge", amount: 100 }));

@@ -14,6 +14,13 @@ test("a new sale's name counts as its token", async () => {
   assert.equal(await ledger.perform<string>(step, { ...stay, purpose: "book", currency: "usd", call }), "room");
 });
 
+test("a budget that the arguments do not give is not no budget", async () => {
+  const { hotel, step } = await trip();
+  const budgets: Record<string, string> = {};
+  const book = ledger.protect({ name: "book", provider: hotel, intent: { kind: "lodging" }, amount: 900, budget: (team: string) => budgets[team] as string, call: (_, grant) => hotel.book(grant) });
+  await assert.rejects(ledger.run(step, () => book("sales")), { code: "invalid", message: /no budget/ });
+});
+
 test("a generator is no receipt", async () => {
   const { step, stay } = await trip();
   function* call() {

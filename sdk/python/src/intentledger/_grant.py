@@ -57,7 +57,7 @@ class Grant(HasPart):
         """Those whose refusal their own grant has raised. The tool may decline that item, and send the others."""
         self._bad_amount: Exception | None = None
         self._denied: set[str] = set()
-        """The tokens of this call whose read has raised the refusal of an amount. Copies share it."""
+        """The tokens of this call that the refusal of an amount has kept from their tool. Copies share it."""
         self._given_up: list[Unavailable] = []
         """What the tool was told of an outage, if anything. Copies share it."""
         self._in_batch = False
@@ -162,6 +162,7 @@ class Grant(HasPart):
     def _charging(self, amount: int | None) -> Iterator[Write | None]:
         # A provider that takes no token may have been called already, unless the claim was left to be priced here.
         unpriced = self._claim is None or self._claim._amount == 0
+        self._denied.discard(self._token)
         try:
             self._charged = None if amount is None else whole("grant.charged", amount)
             before_call = not self._exposed and (self._needs_token or unpriced)
@@ -173,6 +174,8 @@ class Grant(HasPart):
         except (Invalid, OverBudget, Stale) as error:
             self._bad_amount = error
             self._told.add(self._amount_writes.get(self._token))
+            if self._needs_token and not self._exposed:
+                self._denied.add(self._token)
             raise
 
     @property
