@@ -14,6 +14,6 @@ var fullDiskBugs = []bug{
 		{"directory/fitness.go", "m.host.Health(member.Id).TakesReplicas()", "true"},
 	}},
 	{"full disk: its node never counts as lost", []edit{
-		{"directory/fitness.go", "!m.host.Health(member).CanStore()", "false"},
+		{"directory/fitness.go", "!m.host.Health(s.Member).CanStore()", "false"},
 	}},
 }

@@ -11,6 +11,7 @@ import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/directory"
 	"intentledger/internal/server/lanes"
+	"intentledger/internal/server/node"
 	diskroom "intentledger/internal/server/room"
 	"intentledger/internal/server/wire"
 )
@@ -194,5 +195,22 @@ func TestADiskThatStaysAtItsReserveIsGivenNoReplica(t *testing.T) {
 		s.expect(!slices.Contains(short.groups(), 1), "it is given the partition")
 		short.space = diskroom.Space{}
 		s.within(20*time.Second, "it is given the partition", func() bool { return slices.Contains(short.groups(), 1) })
+	})
+}
+
+func TestAShortStallBesideACutLinkLosesNoNode(t *testing.T) {
+	shape := set(4, 3, 4)
+	shape.repairAfter = 5 * time.Second
+	play(t, shape, func(s scene) {
+		s.startClients()
+		ends := s.others(s.history.leader(directory.Group))
+		defer s.cut(ends[:1], ends[1:])()
+		s.sleep(shape.repairAfter + time.Second)
+		ends[0].hang(node.LogLane)
+		defer ends[0].unhang(node.LogLane)
+		for range 35 {
+			s.sleep(100 * ms)
+			s.expect(!s.history.dir.Named(ends[0].member.Name).Lost, "it is called lost")
+		}
 	})
 }

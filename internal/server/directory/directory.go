@@ -312,7 +312,7 @@ func (m *Machine) Serve(q *call.Request) {
 	case q.Command.GetSighting().GetStalls():
 		m.noteStall(q.Command.GetSighting())
 		q.Answer(&wire.Reply{})
-	case q.Command.GetSighting().GetLost() && !m.seemsLost(q.Command.GetSighting().Member):
+	case q.Command.GetSighting().GetLost() && !m.seemsLost(q.Command.GetSighting()):
 		q.Answer(&wire.Reply{})
 	default:
 		m.replica.Propose(q)

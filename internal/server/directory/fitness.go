@@ -39,7 +39,8 @@ func (m *Machine) watchDisks() {
 	}
 }
 
-// seemsLost checks a report by what this node knows itself. One broken link is no reason to move data.
-func (m *Machine) seemsLost(member uint64) bool {
-	return m.host.Probe(member) || !m.host.Health(member).CanStore()
+// seemsLost checks a report by what this node knows itself. One broken link is no reason to move data, nor
+// is that together with a short stall. So only the member's own word says that its disk has stalled for long.
+func (m *Machine) seemsLost(s *wire.Sighting) bool {
+	return m.host.Probe(s.Member) || s.CannotStore && !m.host.Health(s.Member).CanStore()
 }

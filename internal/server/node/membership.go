@@ -137,7 +137,7 @@ func (n *control) tickMembership() {
 	case lost && canStore:
 		sight(&wire.Sighting{Member: n.id})
 	case !lost && n.now-n.storedAt > n.config.RepairAfter:
-		sight(&wire.Sighting{Member: n.id, Lost: true})
+		sight(&wire.Sighting{Member: n.id, Lost: true, CannotStore: true})
 	}
 	n.tellSite()
 	if n.Leads(directory.Group) {

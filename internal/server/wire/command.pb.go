@@ -1350,6 +1350,7 @@ type Sighting struct {
 	Lost          bool                   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
 	Stalls        bool                   `protobuf:"varint,3,opt,name=stalls,proto3" json:"stalls,omitempty"`                                       // It is not lost yet, but a move waits for it. This is never logged.
 	StalledGroup  *uint32                `protobuf:"varint,4,opt,name=stalled_group,json=stalledGroup,proto3,oneof" json:"stalled_group,omitempty"` // With stalls: whose move it is. Nodes before 0.5.0 do not say.
+	CannotStore   bool                   `protobuf:"varint,5,opt,name=cannot_store,json=cannotStore,proto3" json:"cannot_store,omitempty"`          // With lost: the member says so itself, after as long as a silent one is given.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1411,13 @@ func (x *Sighting) GetStalledGroup() uint32 {
 		return *x.StalledGroup
 	}
 	return 0
+}
+
+func (x *Sighting) GetCannotStore() bool {
+	if x != nil {
+		return x.CannotStore
+	}
+	return false
 }
 
 // A member could work at a higher level than the cluster's.
@@ -1878,12 +1886,13 @@ const file_wire_command_proto_rawDesc = "" +
 	"\fanswer_bytes\x18( \x01(\rR\vanswerBytes\")\n" +
 	"\rReadDirectory\x12\x18\n" +
 	"\ahurries\x18\x01 \x01(\bR\ahurries\"\t\n" +
-	"\aInspect\"\x8a\x01\n" +
+	"\aInspect\"\xad\x01\n" +
 	"\bSighting\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\x12\x16\n" +
 	"\x06stalls\x18\x03 \x01(\bR\x06stalls\x12(\n" +
-	"\rstalled_group\x18\x04 \x01(\rH\x00R\fstalledGroup\x88\x01\x01B\x10\n" +
+	"\rstalled_group\x18\x04 \x01(\rH\x00R\fstalledGroup\x88\x01\x01\x12!\n" +
+	"\fcannot_store\x18\x05 \x01(\bR\vcannotStoreB\x10\n" +
 	"\x0e_stalled_group\"_\n" +
 	"\n" +
 	"KnownLevel\x12\x16\n" +

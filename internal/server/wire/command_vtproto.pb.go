@@ -771,6 +771,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.Member = m.Member
 	r.Lost = m.Lost
 	r.Stalls = m.Stalls
+	r.CannotStore = m.CannotStore
 	if rhs := m.StalledGroup; rhs != nil {
 		tmpVal := *rhs
 		r.StalledGroup = &tmpVal
@@ -2409,6 +2410,9 @@ func (this *Sighting) EqualVT(that *Sighting) bool {
 		return false
 	}
 	if p, q := this.StalledGroup, that.StalledGroup; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.CannotStore != that.CannotStore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4707,6 +4711,16 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CannotStore {
+		i--
+		if m.CannotStore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.StalledGroup != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StalledGroup))
 		i--
@@ -6082,6 +6096,9 @@ func (m *Sighting) SizeVT() (n int) {
 	}
 	if m.StalledGroup != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.StalledGroup))
+	}
+	if m.CannotStore {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10020,6 +10037,26 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StalledGroup = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CannotStore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CannotStore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14699,6 +14736,26 @@ func (m *Sighting) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StalledGroup = &v
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CannotStore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CannotStore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
