@@ -17,6 +17,8 @@ const (
 	// An outage begins once so many of a partition's claims at a provider are in doubt, and its callers have
 	// reported failedAhead more failures than commits. Doubts alone are no sign: dead workers and slow searches leave them too.
 	outageDoubts, failedAhead = 128, 32
+	// A failed call that is assumed leaves no doubt behind, and may be lost. So there it takes only this many more failures than commits.
+	assumedAhead = 8
 	// It is over once all who were refused have been due for this long.
 	outageQuiet = 5 * time.Second
 
@@ -96,6 +98,16 @@ func (t *Tracker) callEnded(now time.Duration, l *link, c *ledger.ClaimView, too
 		l.outage.committed(now, took)
 	default:
 		l.outage.earn(1) // A decline is an answer, but shows no spare capacity.
+	}
+}
+
+// doubtEnded is for a claim that has just ceased to be IN_DOUBT.
+func (t *Tracker) doubtEnded(now time.Duration, l *link, c *ledger.ClaimView) {
+	switch lost := c.Assumed && c.CallFailed; {
+	case lost && l.outage == nil && l.failed >= assumedAhead:
+		t.beginOutage(now, l, time.Duration(l.calls.usual.mean()*float64(time.Second)))
+	case !lost && l.outage != nil:
+		l.outage.earn(1) // Its call has ended at last.
 	}
 }
 

@@ -91,6 +91,21 @@ func TestDoubtsAloneAreNoOutage(t *testing.T) {
 	}
 }
 
+func TestAssumedFailuresBeginAnOutage(t *testing.T) {
+	c := newCallers()
+	c.run(30*time.Second, func() {
+		if c.now%(10*ms) == 0 && c.call(5*ms, inDoubt, true).Ms == 0 {
+			ends := c.ends[c.now+5*ms]
+			assumed := ends[0]
+			assumed.State, assumed.Assumed = v1.ClaimState_CLAIM_STATE_FOUND, true
+			c.ends[c.now+5*ms] = append(ends, assumed)
+		}
+	})
+	if !c.inOutage() || c.calls > 40 {
+		t.Errorf("%d of 3,000 calls were granted", c.calls)
+	}
+}
+
 func TestAnOutageGrantsOnlyProbesAndItsPausesGrow(t *testing.T) {
 	c := newCallers()
 	var pause ledger.Pause

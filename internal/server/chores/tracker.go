@@ -95,8 +95,8 @@ func (t *Tracker) Moved(now time.Duration, unixMs int64, task ledger.Key, c ledg
 		if d.stage >= offered && (d.job == job || d.job == jobCancel && stands) { // A worker who took that offer would do harm.
 			t.hurry(l)
 		}
-		if l.outage != nil && d.job == jobCheck && job != jobCheck {
-			l.outage.earn(1) // Its call has ended at last.
+		if d.job == jobCheck && job != jobCheck {
+			t.doubtEnded(now, l, &c)
 		}
 		t.drop(d)
 	}
