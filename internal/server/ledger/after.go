@@ -22,6 +22,10 @@ func (t rulebook) unmetAfter(r *v1.ClaimRequest, v *claimVerdict) *unmetNeed {
 			return &unmetNeed{after: earlier}
 		}
 		for _, c := range named {
+			meansSale := earlier.Intent != nil && earlier.Key == ""
+			for meansSale && (c.givesBack() || c.failed() && c.purpose() == purposeAdd) && c.commitSeq != 0 { // Those put no doubt on what was paid.
+				c = t.baseOf(c)
+			}
 			if c.commitSeq == 0 || c.failed() || c.flags.has(flagPending) || !t.heir(c).sound() {
 				return &unmetNeed{after: earlier, inTheWay: c}
 			}

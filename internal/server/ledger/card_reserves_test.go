@@ -67,3 +67,17 @@ func TestACopyOfAClaimThatACardRefusedIsRefusedAlikeWhileTheCardIsFull(t *testin
 		}
 	}
 }
+
+func TestAPendingReleaseKeepsItsRoomOnTheCard(t *testing.T) {
+	t.Parallel()
+	for part, freed := range map[string]int64{"for=release": 600, "for=capture amount=200 rest": 400} {
+		for then, want := range map[string]int64{"finish s/1": 600, "report R ENDED": 600, "report R CONFIRMED": 600 - freed} {
+			trip := newCardTrip(t)
+			trip.do("begin s a; claim s/1 H payment for=hold amount=600 accounts=card; commit s/1 H; claim s/1 R payment %s; commit s/1 R pending", part)
+			trip.reopen()
+			if trip.do("%s", then); trip.used[0] != want {
+				t.Errorf("the card counts %d, not %d:\n%s", trip.used[0], want, strings.Join(trip.log, "\n"))
+			}
+		}
+	}
+}

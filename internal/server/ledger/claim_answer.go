@@ -42,6 +42,9 @@ func (x *call) answerClaim(r *v1.ClaimRequest, v *claimVerdict) *v1.Result {
 	case v.repeated == nil:
 		response.Claim, response.Differs = x.show(c), true
 		response.Advice = advice.Kept(response.Claim)
+		if opening := x.beforeFollowUps(c); opening.at != c.at && !r.ByModel && r.Turn == nil && !isTurnsDryRun(r) { // A model chooses from what stands.
+			response.Claim, response.AmendedTo = x.show(opening), advice.Summarize(response.Claim)
+		}
 	case decidesItself(r):
 		response.Claim = x.show(c)
 	case v.repeated.at == c.at:

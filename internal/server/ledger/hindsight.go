@@ -73,3 +73,9 @@ func (t *hindsight) search(at offset) (next offset) {
 	}
 	return next
 }
+
+// changesOpenTotal reports whether a fact gives another total to a follow-up that is unresolved. That moves no money, and so has no entry.
+func (t *hindsight) changesOpenTotal(f *fact) bool {
+	isOpen := f.kind == factMoved && (f.status.state == found || f.status.state == inDoubt)
+	return isOpen && t.graph.amendedBy(f.claim) != 0 && t.claimOfFact(f).amount != f.status.amount
+}

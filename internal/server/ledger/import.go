@@ -45,7 +45,6 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 	if same {
 		return x.onRecordAlready(twin, r)
 	}
-	r = x.withOwnSwap(r, &wanted)
 	base, refusal := x.baseOfImport(r)
 	if base == nil && r.Follows != nil {
 		return refusal

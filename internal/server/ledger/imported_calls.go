@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -20,34 +19,6 @@ func (t rulebook) tellsOfLostCall(r *v1.ImportRequest) bool {
 	}
 	route, isToken := taskstore.RouteOfToken(r.Token)
 	return isToken && route == taskstore.RouteOf(r.Task)
-}
-
-// withOwnSwap gives a booking the base that no statement can name: the effect in its slot that its step had made, and that a statement
-// has shown as cancelled. If its provider did that, a retry that is handed it is STALE before it can act. Of several, only the first
-// is taken, since their order is not known. The step then stays UNDONE by the others.
-func (t rulebook) withOwnSwap(r *v1.ImportRequest, wanted *slot) *v1.ImportRequest {
-	s := t.findStep(r.Step)
-	if !t.tellsOfLostCall(r) || r.Follows != nil || len(r.Request) == 0 || len(r.Needs) > 0 || s == nil || len(s.claims) > callsSearched {
-		return r
-	}
-	var own []*claim
-	for _, e := range s.claims {
-		if c := t.claimAt(e.at); c.state != void && c.overlaps(wanted) {
-			own = append(own, c)
-		}
-	}
-	if len(own) != 1 {
-		return r
-	}
-	old := own[0]
-	change, request := t.lastChangeOf(old), t.payload(old.at)
-	if !old.endedUnowned() || change == nil || change.by != wire.Change_CHANGE_BY_PERSON || t.successorOf(old) != nil ||
-		t.isPayment(old) || t.graph.amendedBy(old.at) != 0 || len(request) == 0 || bytes.Equal(request, r.Request) {
-		return r
-	}
-	r = r.CloneVT()
-	r.Follows = &v1.Follows{Token: old.tokenText(), How: v1.Succession_SUCCESSION_REPLACE}
-	return r
 }
 
 // releasesOwnHold reports whether an import, which may be nil, is of a step's release of the whole of its own hold.

@@ -57,22 +57,18 @@ func (s lostStep) retry(calls []*v1.ClaimRequest, tokens ...string) {
 }
 
 func TestARetryIsHandedBothHalvesOfItsImportedSwap(t *testing.T) {
-	for _, saysWhatItReplaces := range []bool{false, true} {
-		s := newLostStep(t)
-		room, suite := callOf("room", "lodging", v1.Purpose_PURPOSE_BOOK, 300), callOf("suite", "lodging", v1.Purpose_PURPOSE_BOOK, 450)
-		old, line := s.tell(s.line("stay", room)), s.line("stay", suite)
-		suite.Follows = &v1.Follows{Token: old, How: v1.Succession_SUCCESSION_SWAP}
-		if saysWhatItReplaces {
-			line.Follows = &v1.Follows{Token: old, How: v1.Succession_SUCCESSION_REPLACE}
-			s.tell(line)
-		}
-		s.state(old, v1.Outcome_OUTCOME_CANCELLED)
-		s.retry([]*v1.ClaimRequest{room, suite}, old, s.tell(line))
-	}
+	s := newLostStep(t)
+	room, suite := callOf("room", "lodging", v1.Purpose_PURPOSE_BOOK, 300), callOf("suite", "lodging", v1.Purpose_PURPOSE_BOOK, 450)
+	old, line := s.tell(s.line("stay", room)), s.line("stay", suite)
+	suite.Follows = &v1.Follows{Token: old, How: v1.Succession_SUCCESSION_SWAP}
+	line.Follows = &v1.Follows{Token: old, How: v1.Succession_SUCCESSION_REPLACE}
+	s.tell(line)
+	s.state(old, v1.Outcome_OUTCOME_CANCELLED)
+	s.retry([]*v1.ClaimRequest{room, suite}, old, s.tell(line))
 }
 
 func TestAStepStaysUndoneByAnImportedSwapThatItMayNotHaveMade(t *testing.T) {
-	for name, steps := range map[string][]string{"another step's": {"stay", "upgrade"}, "one of several": {"stay", "stay", "stay"}} {
+	for name, steps := range map[string][]string{"another step's": {"stay", "upgrade"}, "one that its hotel may have ended": {"stay", "stay"}, "one of several": {"stay", "stay", "stay"}} {
 		s := newLostStep(t)
 		for i, step := range steps {
 			if token := s.tell(s.line(step, callOf(numbered("room", i).Subject, "lodging", v1.Purpose_PURPOSE_BOOK, 300))); i < len(steps)-1 {
@@ -82,6 +78,9 @@ func TestAStepStaysUndoneByAnImportedSwapThatItMayNotHaveMade(t *testing.T) {
 		s.env.Held = false
 		if got := s.run(&v1.BeginRequest{Task: key.Name, Step: "stay", AttemptId: "retry"}); got.GetError().GetRefusal().GetReason() != v1.Reason_REASON_UNDONE {
 			t.Errorf("%s: the retry is answered with %v", name, got)
+		}
+		if steps[1] == "stay" && len(s.getTask().Open) == 0 {
+			t.Errorf("%s: nothing is listed", name)
 		}
 	}
 }

@@ -59,12 +59,28 @@ func (v *claimVerdict) keptForMove(move *claim) claimRuling {
 	return v.misstated(v1.Reason_REASON_CONFLICT, []*claim{move}, "a change that gives this slot up is still pending at its provider, and may fail; ask again once it is final")
 }
 
-// keepSlotOfBase follows the commit of an amendment. While that is pending, no other task gets what it has given up.
+// mayBeHeldAgain reports whether a part's amendment has released some of its hold, and is pending.
+func (t rulebook) mayBeHeldAgain(part *claim) bool {
+	if part.state != amended {
+		return false
+	}
+	next := t.successorOf(part)
+	releases := next.purpose() == purposeRelease || next.purpose() == purposeCapture && next.stated.releasesRest
+	return releases && next.flags.has(flagPending) && (t.heir(next).state.holds() || t.onlyHeld(next))
+}
+
+// keepSlotOfBase follows the commit of an amendment. While that is pending, no other task gets the nights or the hold that it has given up.
 func (x *call) keepSlotOfBase(c *claim) {
 	if !c.flags.has(flagPending) || !x.committedAmendment(c) {
 		return
 	}
-	if base := x.baseOf(c); x.mayGetSlotBack(base) {
+	base := x.baseOf(c)
+	if x.mayGetSlotBack(base) {
 		x.reserveOwnSlot(base)
+	}
+	for _, held := range base.stakes().counts(0, base.amount) {
+		if !held.IsSlot() && x.mayBeHeldAgain(base) {
+			x.keepAt(base, held.Place, held.Amount)
+		}
 	}
 }

@@ -35,7 +35,7 @@ func (t rulebook) endedWhole(last *claim) bool {
 // staysPending reports whether a part is still checked in a status in which it no longer stands. The cancellation of its
 // sale has counted on it, so its failure would leave money behind.
 func (t rulebook) staysPending(c *claim, next *status) bool {
-	return requests.IsFollowUp(c.purpose()) && (c.purpose() != purposeRelease || t.onlyHeld(c)) && next.commitSeq != 0 && !next.failed() &&
+	return requests.IsFollowUp(c.purpose()) && next.commitSeq != 0 && !next.failed() &&
 		(next.state == c.state || next.byHand == c.byHand || t.env.Held) // A person who has undone it has seen what was there, but a statement has not.
 }
 

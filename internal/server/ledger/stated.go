@@ -87,6 +87,14 @@ func (t *taskState) firstPart(c *claim) *claim {
 	return c
 }
 
+// beforeFollowUps returns the part of a sale that has its booking's or its payment's receipt: the last that is no follow-up.
+func (t rulebook) beforeFollowUps(c *claim) *claim {
+	for requests.IsFollowUp(c.purpose()) {
+		c = t.baseOf(c)
+	}
+	return c
+}
+
 // isPayment reports whether a claim is a part of a charge or a hold, and not of a booking.
 func (t rulebook) isPayment(c *claim) bool {
 	if purpose := t.firstPart(c).purpose(); purpose != unstated {

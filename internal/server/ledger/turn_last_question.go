@@ -27,7 +27,10 @@ func (u stepTurns) stillAsked() []*wire.CallTerms {
 	return slices.DeleteFunc(slices.Clone(q.Calls), func(terms *wire.CallTerms) bool {
 		answer := q.AnswerTo(terms.Id)
 		waits := answer == turns.UnderWay || answer == turns.Done && turn != nil && !u.metDecline(terms, q, turn)
-		return terms.Wording == 0 || terms.Unmade == nil || !waits || u.choseOtherwise(terms, q)
+		if terms.Id == "" && terms.Unmade != nil { // It is a guard's, and has no turn to say that it was tried.
+			waits = answer != turns.Rejected && !u.claimedSince(offset(q.At), func(c *claim) bool { return c.failure == declined && c.isFor(terms) })
+		}
+		return terms.Wording == 0 && terms.Id != "" || terms.Unmade == nil || !waits || u.choseOtherwise(terms, q)
 	})
 }
 

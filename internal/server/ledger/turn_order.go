@@ -124,6 +124,7 @@ func (k *inTurn[R]) applyInOrder(x *call, r R, ref *v1.TurnRef) *v1.Result {
 		return x.fenced(u.step, a.Step, a.Epoch)
 	}
 	p := u.judge().PlaceOf(u.turnAt(ref.Turn), ref.Call)
+	claim, isClaim := any(r).(*v1.ClaimRequest)
 	switch {
 	case p.Turn != nil && p.Call == nil:
 		return x.unknownTurnCall(ref)
@@ -132,10 +133,14 @@ func (k *inTurn[R]) applyInOrder(x *call, r R, ref *v1.TurnRef) *v1.Result {
 	case p.Withheld:
 		return x.refuseWithheld(ref.Call, p.Call)
 	case len(p.Ahead) > 0:
-		x.waitable = true
+		if x.waitable = true; isClaim {
+			x.noteRefusal(claim, &claimVerdict{ruling: claimGated, step: u.step})
+		}
 		result := x.refuse(v1.Reason_REASON_UNRESOLVED, nil, "call %s waits for %s of its turn", ref.Call, strings.Join(p.Ahead, ", "))
 		result.GetError().Refusal.Ahead = p.Ahead
 		return result
+	case isClaim && !p.Call.GetStarted() && u.step.hasRefused(claim):
+		return x.refuseLateCopy()
 	}
 	r, c := k.admitted(u, r, p)
 	before := x.history.End()

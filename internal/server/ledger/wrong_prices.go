@@ -69,6 +69,9 @@ func (t rulebook) ruleOnKeptBookings(asked int64, r *v1.ClaimRequest, v *claimVe
 func (t rulebook) ruleOnDifference(asked int64, v *claimVerdict) claimRuling {
 	s, sale := v.step, v.base
 	difference, changed := t.paidMeanwhile(s, sale)
+	if twin := t.paidByChanger(s, sale); twin != nil {
+		difference, changed = twin.stated.asked, true
+	}
 	if difference == 0 || plus(v.atGrant.totals().paid, t.refundedOf(sale)) == totalOf(t.standingNeeds(sale)) {
 		return claimGranted
 	}
@@ -80,6 +83,31 @@ func (t rulebook) ruleOnDifference(asked int64, v *claimVerdict) claimRuling {
 		v.doubtful = changed || asked > difference/2
 	}
 	return claimGranted
+}
+
+// paidByChanger is for a step that asked for a change, and found that another had made it since the step began. It returns that
+// other step's add or capture, if there is one and the step has made none since.
+func (t rulebook) paidByChanger(s *step, sale *claim) *claim {
+	if len(s.linked(linkRelies))+len(s.linked(linkRival)) == 0 {
+		return nil
+	}
+	for _, part := range slices.Backward(t.partsOf(sale)) {
+		if part.failed() || part.purpose() != purposeAdd && part.purpose() != purposeCapture {
+			continue
+		}
+		if part.stepName == s.name || part.at < s.order() {
+			break
+		}
+		isItsChange := func(at offset) bool {
+			c := t.claimAt(at)
+			made := at > s.order() && c.stepName == part.stepName
+			return t.isBooking(c) && (made || c.isLeaving() && t.changedAt(at) > s.order() && t.cancellerOf(c) == part.stepName)
+		}
+		if slices.ContainsFunc(s.linked(linkRelies), isItsChange) || slices.ContainsFunc(s.linked(linkRival), isItsChange) {
+			return part
+		}
+	}
+	return nil
 }
 
 // paidMeanwhile returns by how much a step has changed the price of a sale's bookings, as far as other steps' calls have since
