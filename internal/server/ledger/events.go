@@ -96,7 +96,7 @@ func (t *factLog) factsBeyond(at offset, backwards bool) func(yield func(offset)
 func (t *hindsight) event(at offset) *v1.Event {
 	var f fact
 	t.readWhole(at, &f)
-	if f.cause == causeNoted && (!f.isCarried() || t.env.Level < wire.StatedLevel) {
+	if f.cause == causeNoted && (!f.isCarried() && !t.changesOpenTotal(&f) || t.env.Level < wire.StatedLevel) {
 		return nil
 	}
 	e := &v1.Event{Id: uint64(at), AtMs: t.bornMs + f.ms, Payload: f.payload, Manual: f.manual, Actor: f.actor, KeyId: t.keyOf(&f), Note: f.note}
@@ -216,6 +216,8 @@ func (t *hindsight) showMove(f *fact, e *v1.Event) {
 		e.Cause, e.Payload, why = v1.Cause_CAUSE_UNSPECIFIED, nil, string(f.payload)
 	case f.isCarried():
 		e.Cause, why = v1.Cause_CAUSE_UNSPECIFIED, fmt.Sprintf("its earlier part %s has changed, so its total is %d", t.claimAsOf(f.entry.part).tokenText(), c.amount)
+	case f.cause == causeNoted:
+		e.Cause, why = v1.Cause_CAUSE_UNSPECIFIED, fmt.Sprintf("an earlier part has changed, so its total is %d", c.amount)
 	case f.cause == causeRefusedCommit:
 		e.Step, e.Epoch = f.name, f.epoch
 	case f.cause == causeClosed && c.state == committed:
