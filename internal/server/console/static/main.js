@@ -76,8 +76,9 @@ async function content() {
   whoIn = namespace;
   const self = who ?? (await identify(namespace));
   const refreshButton = h("button", { onclick: () => void draw(), title: "Shortcut: r" }, "Refresh");
+  const heading = title(); // A search may go on to another address.
   const body = await page.draw({ params, who: self, namespace, call: callsIn(namespace), settled });
-  return [h("div", { className: "title" }, title(), muted(`as of ${new Date().toISOString().slice(11, 19)} UTC, with amounts in minor units`), refreshButton), body];
+  return [h("div", { className: "title" }, heading, muted(`as of ${new Date().toISOString().slice(11, 19)} UTC, with amounts in minor units`), refreshButton), body];
 }
 
 /** @param {boolean} [unasked] The user's focus then stays where it is. */
