@@ -58,7 +58,11 @@ func (x *call) importEffect(r *v1.ImportRequest) *v1.Result {
 			return x.onRecordAlready(c, r) // With no wait for the search of a big task.
 		}
 		x.disputeOvertaken(holders, r)
-		return x.refuse(v1.Reason_REASON_CONFLICT, holders, "the slot overlaps one that is held: %v; if the effect changed that one, say what it amends or replaces", holders[0])
+		cure := "if the effect changed that one, say what it amends or replaces"
+		if holders[0].state == inDoubt {
+			cure = "if that call was never made, settle it as barred, and " + cure
+		}
+		return x.refuse(v1.Reason_REASON_CONFLICT, holders, "the slot overlaps one that is held: %v; %s", holders[0], cure)
 	}
 	if !searched {
 		return x.refuseUntilSearched()
