@@ -302,3 +302,20 @@ func TestAForgottenCancellationThatFailedUsesUpItsKey(t *testing.T) {
 	}
 	s.reconcile(statement+"C-2,cancel,H-1,300,failed\n", "--apply").want(1, "cancel the sale at its provider")
 }
+
+func TestADryRunPromisesOnlyWhatApplyCanRead(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, onePartition)
+	statement := "id,task,kind,purpose,amount,currency,made-at\n" +
+		"ch_1,order-1,payment,charge,80,EUR,1/3/2025 10:00\nch_2,order-2,payment,charge,80,EUR,2025-01-03T10:00:00+0000\n"
+	s.reconcile(statement, "--receipts", "string").want(1, "is not a time with its zone", "would put right: 1.")
+	s.reconcile(statement, "--receipts", "string", "--apply").want(1, "Put right: 1.")
+}
+
+func TestALineWhoseSlotIsInDoubtIsToldToBarThatClaim(t *testing.T) {
+	t.Parallel()
+	old, dir := newSite(t, onePartition), t.TempDir()
+	old.claimRoom("trip")
+	old.backUp(dir)
+	restore(t, dir, oneNode, "--replicas", "1").reconcile("id,task,kind,amount\nH-1,trip,lodging,0\n", "--receipts", "string", "--apply").want(1, "settle it as barred")
+}

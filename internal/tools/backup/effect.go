@@ -102,7 +102,7 @@ func parseAccounts(effect *v1.ImportRequest, values map[string]string) (err erro
 	if text := values["made-at"]; text != "" {
 		at, err := ParseMadeAt(text)
 		if err != nil {
-			return fmt.Errorf("made-at: %q is not a time with its zone, such as 2027-03-31T14:00:00Z", text)
+			return err
 		}
 		effect.MadeAtMs = at.UnixMilli()
 	}
@@ -320,7 +320,12 @@ func parseBound(name, text string) (int64, error) {
 	return bound, nil
 }
 
-// ParseMadeAt reads a time with its zone, which may have a space for the T.
+// ParseMadeAt reads a time with its zone, which may have a space for the T, and no colon in its zone.
 func ParseMadeAt(text string) (time.Time, error) {
-	return time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1))
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700"} {
+		if at, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
+			return at, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("made-at: %q is not a time with its zone, such as 2027-03-31T14:00:00Z", text)
 }

@@ -30,7 +30,7 @@ type Finding struct {
 	Call    *v1.ProviderCall // That of the line or of its sale, if there is one.
 	Why     string
 	Fix     Fix
-	// After Apply, for one with a Fix:
+	// For one with a Fix. Before Apply, a refusal says that its line cannot be read.
 	Fixed   bool
 	Refusal error
 
@@ -177,6 +177,7 @@ func (c *Comparison) judge() {
 			f = Finding{Verdict: Ambiguous, Why: "it fits the calls " + tokensOf(candidates[i])}
 		}
 		f = c.unlessInDoubt(f, &lines[i])
+		f.Refusal = c.unreadable(f)
 		left := where([]Finding{f, c.judgeRefunded(f.Line, candidates[i])}, func(f Finding) bool { return f.Verdict != Matches })
 		if c.Findings = append(c.Findings, left...); len(left) == 0 {
 			c.Matched++

@@ -55,6 +55,22 @@ func (c *Comparison) effectOf(l *Line, values map[string]string) (*v1.ImportRequ
 	return effect, cmp.Or(c.checkReceipt(l), backup.CheckDoubts(effect, c.options.AsTyped))
 }
 
+// unreadable returns what Apply would say of a line's own cells, or nil.
+func (c *Comparison) unreadable(f Finding) (err error) {
+	switch f.Fix {
+	case Import:
+		_, err = c.effectOf(f.Line, c.valuesOf(f.Line))
+	case Record, Cancel:
+		if text := c.statement.cell(f.Line, "made-at"); text != "" {
+			_, err = backup.ParseMadeAt(text)
+		}
+	}
+	if err != nil {
+		return unfit{err}
+	}
+	return nil
+}
+
 // checkReceipt refuses an id or a receipt that a spreadsheet may have spoilt.
 func (c *Comparison) checkReceipt(l *Line) error {
 	receipt := strings.Trim(c.statement.cell(l, "receipt"), `"`)
