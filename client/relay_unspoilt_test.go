@@ -138,3 +138,18 @@ func TestARelayFollowsASwitchForEveryKey(t *testing.T) {
 	defer other.Close()
 	eventually(t, "a worker with another key is served", func() bool { return serves(t, other) })
 }
+
+func TestARelayThatFollowedASwitchFindsARestoreAtItsOwnAddress(t *testing.T) {
+	first, standby := fakeCluster(t, whoAmI, "a"), fakeCluster(t, whoAmI, "a")
+	standby[0].routes.Load().Predecessors = []string{first[0].routes.Load().Cluster}
+	r := startRelay(t, first)
+	c := r.worker(t)
+	servedAt(t, c, "trip")
+	first[0].becomeAnother(func(routes *v1.GetRoutesResponse) { routes.MovedTo = &v1.Successor{Addrs: addrsOf(standby)} })
+	eventually(t, "the worker has followed", func() bool { return serves(t, c) })
+
+	standby[0].silent.Store(true)
+	first[0].becomeAnother(func(routes *v1.GetRoutesResponse) { routes.Cluster, routes.MovedTo = "restored", nil })
+	first[0].sick.Store(false)
+	eventually(t, "a new worker is served", func() bool { return serves(t, r.worker(t)) })
+}

@@ -89,7 +89,7 @@ func (u *Uplink) Heed(ctx context.Context, seen Era) error {
 // While both answer, the addresses are wrong, and the uplink goes on refusing everything.
 func (u *Uplink) Outlived() bool {
 	c := u.client.cluster
-	return c.mixed.Load() != nil && len(c.linksInUse()) == 0
+	return (c.mixed.Load() != nil || c.supplanted.Load()) && len(c.linksInUse()) == 0
 }
 
 // Addrs are those at which the uplink would start again. They change when the ledger moves, which it has done so many times.

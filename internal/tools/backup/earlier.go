@@ -61,24 +61,31 @@ func (f *Folder) CheckState(state State) error {
 // It reports whether the manifest's signature covers that state. If not, Verify it again.
 func (f *Folder) Rewind(to time.Time) (covered bool, err error) {
 	m := f.Manifest()
-	oldest, isEarlyEnough := m.Time, !m.Time.After(to) && !slices.ContainsFunc(m.Partitions, func(p Partition) bool { return p.Time.Sub(to) > usualSpread })
+	oldest := m.Time
 	for _, state := range slices.Backward(f.States()) {
-		if isEarlyEnough && !state.Time.After(m.Time) {
+		if m.endsBy(to) && !state.Time.After(m.Time) {
 			break
 		}
-		if oldest = state.Time; !oldest.After(to) {
-			earlier, err := f.readState(state)
+		if oldest = state.Time; oldest.After(to) {
+			continue
+		}
+		if earlier, err := f.readState(state); err != nil || earlier.endsBy(to) {
 			f.manifest.Store(&earlier)
 			return state.Manifest.Digest != digest{}, err
 		}
 	}
 	switch {
-	case isEarlyEnough:
+	case m.endsBy(to):
 		return true, nil
 	case !oldest.After(to):
-		return false, fmt.Errorf("%s has writes from after that time, and keeps no earlier state; leave --at out to take them", f.store)
+		return false, fmt.Errorf("%s has no state without writes from after that time; give a later one, or leave --at out", f.store)
 	}
 	return false, fmt.Errorf("%s has no state that old; its oldest is of %s", f.store, oldest.Format(time.RFC3339Nano))
+}
+
+// endsBy reports whether a manifest has no writes from well after a time.
+func (m Manifest) endsBy(t time.Time) bool {
+	return !m.Time.After(t) && !slices.ContainsFunc(m.Partitions, func(p Partition) bool { return p.Time.Sub(t) > usualSpread })
 }
 
 func (f *Folder) readState(state State) (Manifest, error) {
@@ -146,8 +153,12 @@ func (f *Folder) keepStates(m *Manifest) error {
 		return nil
 	}
 	spacing := keep / statesPerPeriod
-	if n := len(m.Earlier); n > 0 && !m.Time.Truncate(spacing).After(m.Earlier[n-1].Time) {
-		return nil
+	if n := len(m.Earlier); n > 0 {
+		last := m.Earlier[n-1].Time
+		awaitsBetter := !m.endsBy(m.Time) && m.Time.Sub(last) < 2*spacing // A backup that always lags must keep some.
+		if awaitsBetter || !m.Time.Truncate(spacing).After(last) {
+			return nil
+		}
 	}
 	alone := *m
 	alone.Earlier = nil

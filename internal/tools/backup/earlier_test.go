@@ -74,3 +74,27 @@ func TestRewindPassesOverAManifestWithLaterWrites(t *testing.T) {
 		t.Error("it has a task that may be from after that time")
 	}
 }
+
+func TestNoStateIsKeptOrTakenWhosePartitionsAreFarApart(t *testing.T) {
+	f, began := newFolder(t), time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	f.Keep(30 * time.Minute)
+	must(t, f.update(func(m *Manifest) { m.Time = began }))
+	task, _ := begun("trip", "hotel")
+	addFile(t, f, task)
+	must(t, f.update(func(m *Manifest) { m.Time, m.Partitions[0].Time = began.Add(time.Minute), began.Add(2*time.Minute) }))
+	if len(f.States()) != 1 {
+		t.Errorf("the states are %v", f.States())
+	}
+
+	alone := f.Manifest() // 0.9.0 kept such states.
+	alone.Earlier = nil
+	_, data, err := f.seal(alone)
+	must(t, err)
+	file, err := f.writeWhole("state", data)
+	must(t, err)
+	must(t, f.update(func(m *Manifest) { m.Earlier = append(m.Earlier, State{m.Time, file}) }))
+	_, err = f.Rewind(began.Add(90 * time.Second))
+	if must(t, err); len(histories(t, f)) != 0 {
+		t.Error("it has a task that may be from after that time")
+	}
+}

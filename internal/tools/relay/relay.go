@@ -23,6 +23,7 @@ import (
 
 // A Relay is an http.Handler for HTTP/1.1.
 type Relay struct {
+	cluster client.Options
 	calls   http.Handler
 	open    context.Context
 	close   context.CancelCauseFunc
@@ -30,7 +31,7 @@ type Relay struct {
 
 	mu      sync.Mutex
 	uplinks map[string]*uplink // By key.
-	cluster client.Options     // For the next uplink.
+	movedTo []string           // The ledger's last known addresses.
 	moves   int                // How often the ledger had moved when it was at those addresses.
 }
 

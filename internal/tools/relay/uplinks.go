@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -59,7 +60,7 @@ func (r *Relay) join(key string) (*uplink, error) {
 			r.learnAddrs(other)
 		}
 		o := r.cluster
-		o.Key = key
+		o.Key, o.Addrs = key, slices.Concat(r.movedTo, o.Addrs)
 		opened, err := client.NewUplink(o)
 		if err != nil {
 			return nil, err
@@ -73,10 +74,10 @@ func (r *Relay) join(key string) (*uplink, error) {
 	return u, nil
 }
 
-// learnAddrs has new uplinks start where an old one has followed the ledger to. It needs r.mu.
+// learnAddrs has new uplinks also try where an old one has followed the ledger to. It needs r.mu.
 func (r *Relay) learnAddrs(u *uplink) {
 	if addrs, moves := u.Addrs(); moves > r.moves {
-		r.cluster.Addrs, r.moves = addrs, moves
+		r.movedTo, r.moves = addrs, moves
 	}
 }
 
