@@ -18,11 +18,16 @@ func (p *Partition) pause(namespace, provider string) ledger.Pause {
 // notePause puts a claim that was refused for its provider's outage on the waitlist, and returns when its turn
 // comes. It returns never for any other verdict.
 func (l *leadership) notePause(v *verdict, now time.Duration) time.Duration {
-	refusal := v.outcome.Result.GetError().GetRefusal()
+	c := v.request.Command
+	refusal, provider := v.outcome.Result.GetError().GetRefusal(), c.GetOp().ClaimedAt()
+	for i, ofCall := range v.outcome.Result.GetOpenTurn().GetVerdicts() {
+		if ofCall.GetRefusal().GetReason() == v1.Reason_REASON_PROVIDER_DOWN {
+			refusal, provider = ofCall.Refusal, c.GetOp().GetOpenTurn().Calls[i].Claim.GetProvider()
+		}
+	}
 	if refusal.GetReason() != v1.Reason_REASON_PROVIDER_DOWN || refusal.RetryAfterMs == 0 {
 		return never
 	}
-	c := v.request.Command
-	l.tracker.Refused(now, chores.Provider{Namespace: c.Namespace, Name: c.GetOp().ClaimedAt()}, l.replica.Writes().Leaders)
+	l.tracker.Refused(now, chores.Provider{Namespace: c.Namespace, Name: provider}, l.replica.Writes().Leaders)
 	return now + time.Duration(refusal.RetryAfterMs)*time.Millisecond
 }
