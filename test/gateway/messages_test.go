@@ -23,7 +23,7 @@ func redirecting(status int, location string) func(http.ResponseWriter, func() o
 
 func TestARedirectOrARefusalIsNeverAssumed(t *testing.T) {
 	w := newWorld(t, fmt.Sprintf(assumedMail, `, "declined": [{"status": 301}]`))
-	for status, want := range map[int]string{301: "502 refused", 307: "502 refused", 308: "502 refused"} {
+	for status, want := range map[int]string{301: "502 refused", 307: "502 refused", 308: "502 refused", 302: "504 unknown", 410: "504 unknown"} {
 		w.onNext(redirecting(status, "/new"))
 		got := w.sendTo(w.gateway, "POST /send", `{"to": "ann"}`, "Intentledger-Task", fmt.Sprint(w.name, status))
 		if !strings.HasPrefix(got.text, want) || got.header.Get("Location") != "" {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"regexp"
 	"strings"
 	"sync"
@@ -31,13 +32,15 @@ func TestCallsShareNoConnectionAtAServerThatOffersHTTP2(t *testing.T) {
 	w.expect("POST /send", `{"to": "ann"}`, `200 done HTTP/1.1`)
 }
 
-// office is an MCP server of revision 2025-06-18, whose one tool sends a mail, behind a gateway.
+// office is an MCP server of revision 2025-06-18, whose tool send sends a mail, behind a gateway.
 type office struct {
 	*testing.T
 	name    string
 	gateway *process
 	schema  atomic.Value // The tool's, as text.
 	mails   sync.Map     // How each mail's call is served, by its name.
+	// serve, if set, takes the calls in their place, and also those of /rest/NAME.
+	serve func(name, ref string) string
 }
 
 // A mailCall answers a call of the tool. result is the JSON-RPC response of a success.
@@ -61,20 +64,28 @@ func (o *office) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var message struct {
 		ID     json.RawMessage
 		Method string
-		Params struct{ Arguments struct{ Mail string } }
+		Ref    string
+		Params struct {
+			Name      string
+			Arguments struct{ Mail, Ref string }
+		}
 	}
 	_ = json.NewDecoder(r.Body).Decode(&message) // A GET has none.
 	response := func(member string) string { return fmt.Sprintf(`{"jsonrpc": "2.0", "id": %s, %s}`, message.ID, member) }
 	switch {
 	case r.Method != http.MethodPost:
 		w.WriteHeader(http.StatusMethodNotAllowed)
+	case strings.HasPrefix(r.URL.Path, "/rest/"):
+		fmt.Fprint(w, o.serve(path.Base(r.URL.Path), message.Ref))
 	case message.ID == nil:
 		w.WriteHeader(http.StatusAccepted)
 	case message.Method == "initialize":
 		w.Header().Set("Mcp-Session-Id", rand.Text())
 		asJSON(w, response(`"result": {"protocolVersion": "2025-06-18", "capabilities": {"tools": {}}, "serverInfo": {"name": "office", "version": "1"}}`))
 	case message.Method == "tools/list":
-		asJSON(w, response(fmt.Sprintf(`"result": {"tools": [{"name": "send", "inputSchema": %s}]}`, o.schema.Load())))
+		asJSON(w, response(fmt.Sprintf(`"result": {"tools": [{"name": "send", "inputSchema": %s}, {"name": "find", "inputSchema": %[1]s}]}`, o.schema.Load())))
+	case message.Method == "tools/call" && o.serve != nil:
+		asJSON(w, response(fmt.Sprintf(`"result": {"content": [{"type": "text", "text": %q}]}`, o.serve(message.Params.Name, message.Params.Arguments.Ref))))
 	case message.Method == "tools/call":
 		serve, _ := o.mails.LoadOrStore(message.Params.Arguments.Mail, mailCall(asJSON))
 		serve.(mailCall)(w, response(`"result": {"content": [{"type": "text", "text": "sent"}]}`))
@@ -172,6 +183,14 @@ func TestMCPCallsGoThroughNoProxy(t *testing.T) {
 	proxy := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the proxy got a request") }))
 	t.Cleanup(proxy.Close)
 	newOffice(t, "", "", "HTTP_PROXY="+proxy.URL).expect("one", "", `"sent"`)
+}
+
+func TestAnMCPRefusalIsNeverAssumed(t *testing.T) {
+	o := newOffice(t, "", "")
+	for _, status := range []int{301, 403} {
+		o.mails.Store(fmt.Sprint(status), withStatus(status))
+		o.expect(fmt.Sprint(status), "", `Outcome unknown`)
+	}
 }
 
 func TestNoMCPMessageEndsTheGateway(t *testing.T) {

@@ -172,6 +172,7 @@ func TestAnotherTasksRecordIsNotAdopted(t *testing.T) {
 		status           int
 	}{
 		"the API says that it is taken":     {"", `{"guest": "bob", "room": "7"}`, `409 declined`, 409},
+		"a refusal that the file lacks":     {`, "declined": [{"status": 402}]`, `{"guest": "ann", "room": "7"}`, `504 unknown`, 409},
 		"no answer, and another guest":      {"", `{"guest": "bob", "room": "7"}`, `504 unknown`, 500},
 		"no answer, and no guest on record": {"", `{"guest": "bob", "room": "8"}`, `504 unknown`, 500},
 	} {
