@@ -71,6 +71,7 @@ func TestNoSpellingOfAProtectedRequestPasses(t *testing.T) {
 	w.expect("POST /bulk?part=1&PART=2", `case=1`, `400 refused .*taken for`, form...)
 	w.expect("POST /projects/%E2%80%8B", ``, `400 refused .*nothing that can be seen`)
 	w.expect("POST /projects/a", `{"a": `+strings.Repeat("[", 1000)+strings.Repeat("]", 1000)+`}`, `400 refused .*nested`)
+	w.expect("POST /projects/a", "\x1f\x8b", `415 refused .*compressed`, "Content-Encoding", "gzip")
 	w.expectRows(0)
 	w.expect("POST /orders/5", `note=a`, `201  .*"note":"a"`, form...)
 	w.expect("POST /projects/group%2Fname", ``, `201 done`)

@@ -242,11 +242,15 @@ type world struct {
 func newWorld(t *testing.T, api string, more ...string) *world {
 	t.Parallel()
 	w := &world{T: t, shop: &shop{keys: map[string]object{}}, name: rand.Text()}
-	w.Server = httptest.NewServer(w.shop)
-	t.Cleanup(w.Close)
-	w.file = saved(t, fmt.Sprintf(`{"lease": "1s", %s "apis": {%q: {"url": %q, %s}}}`, strings.Join(more, ""), w.name, w.URL, api))
-	w.gateway = w.start()
+	w.serve(api, more...)
 	return w
+}
+
+func (w *world) serve(api string, more ...string) {
+	w.Server = httptest.NewServer(w.shop)
+	w.Cleanup(w.Close)
+	w.file = saved(w, fmt.Sprintf(`{"lease": "1s", %s "apis": {%q: {"url": %q, %s}}}`, strings.Join(more, ""), w.name, w.URL, api))
+	w.gateway = w.start()
 }
 
 func (w *world) start(flags ...string) *process {
