@@ -14,6 +14,17 @@ Healthy servers end both. Of 100,000 mails from 100 agents to nginx 1.31 with it
 It costs a connection for each call in progress, and a server that speaks only HTTP/2 can no longer be called.
 A request that crosses the close of an idle connection, as at a server's reload, has left and is still in doubt.
 
+### A burst
+
+HTTP/1.1 alone was not enough. With 400 agents nginx ran out of its 512 connections, answered 500, and 2,020 of 30,000 mails were assumed and lost. (0.9.0 lost 3,524 with 1,500 agents.)
+So calls that may be assumed go 100 at a time, or as many as the API's `capacity`. Others are not bounded, since a check or a person finds them.
+
+| Where a call waits | Why not, or why |
+| --- | --- |
+| For a connection, in the transport | Its start is on record by then, so a gateway's death would lose the whole queue. |
+| Before its Begin, until it is answered | A hundred requests of tasks that wait for a check would stop all mail. |
+| **Before its Begin, and it gives its place up if the ledger holds it for a second** | It then waits again just before the send, which is rare. |
+
 ## MCP
 
 A session for each call would add two round trips, and lose what a server keeps for a session. So the session stays shared, with two defences.

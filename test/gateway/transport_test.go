@@ -219,3 +219,31 @@ func TestShutdownWaitsForAnMCPCallThatOutlastsAnyRESTCall(t *testing.T) {
 	_ = o.gateway.Process.Signal(syscall.SIGTERM)
 	time.Sleep(5 * time.Second) // A REST request would have had 4.
 }
+
+func TestCallsThatMayBeAssumedStayWithinTheCapacity(t *testing.T) {
+	t.Parallel()
+	const capacity, mails = 3, 30
+	var underWay, overruns atomic.Int32
+	api := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		if underWay.Add(1) > capacity {
+			overruns.Add(1)
+		}
+		time.Sleep(20 * time.Millisecond)
+		underWay.Add(-1)
+	}))
+	t.Cleanup(api.Close)
+	w := &world{T: t, name: rand.Text()}
+	file := fmt.Sprintf(`{"wait": "1m", "apis": {%q: {"url": %q, "capacity": %d, %s}}}`, w.name, api.URL, capacity, fmt.Sprintf(assumedMail, ""))
+	w.gateway = startGateway(t, clusterAddrs(t), saved(t, file), nil)
+	var all sync.WaitGroup
+	for n := range mails {
+		all.Go(func() {
+			if got := w.sendTo(w.gateway, "POST /send", fmt.Sprintf(`{"to": %d}`, n)).text; got != "200 done " {
+				t.Errorf("a mail got %s", got)
+			}
+		})
+	}
+	if all.Wait(); overruns.Load() > 0 {
+		t.Errorf("%d calls came while the API was full", overruns.Load())
+	}
+}

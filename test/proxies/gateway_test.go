@@ -19,9 +19,13 @@ import (
 	"intentledger/internal/tools/localcluster/clustertest"
 )
 
-var mails = flag.Int("mails", 10_000, "how many go through the gateway to nginx")
+var (
+	mails  = flag.Int("mails", 10_000, "how many go through the gateway to nginx")
+	agents = flag.Int("agents", 400, "how many of them at once")
+)
 
 // nginx ends an HTTP/2 connection after 1,000 requests, and ignores those that are on their way by then.
+// It also takes only 512 connections, which is too few for all agents at once.
 func TestEveryMailReachesAnAPIBehindNginxOnce(t *testing.T) {
 	arrived := make([]atomic.Int32, *mails)
 	api := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -46,16 +50,15 @@ func TestEveryMailReachesAnAPIBehindNginxOnce(t *testing.T) {
 	start(t, gateway)
 	awaitListener(t, addr)
 
-	const agents = 100
-	through := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: agents}}
+	through := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: *agents}}
 	var all sync.WaitGroup
-	for first := range agents {
+	for first := range *agents {
 		all.Go(func() {
-			for number := first; number < *mails; number += agents {
-				for status := http.StatusServiceUnavailable; status == http.StatusServiceUnavailable; { // As a busy ledger may ask.
+			for number := first; number < *mails; number += *agents {
+				for outcome := "refused"; outcome == "refused"; { // It had no effect, and may be repeated.
 					res := must(through.Post("http://"+addr+"/mail/send", "application/json", strings.NewReader(fmt.Sprintf(`{"number": %d}`, number))))
 					must(io.ReadAll(res.Body))
-					status = res.StatusCode
+					outcome = res.Header.Get("Intentledger-Outcome")
 					res.Body.Close()
 				}
 			}

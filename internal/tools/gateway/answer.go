@@ -49,7 +49,7 @@ func (g *Gateway) send(ctx context.Context, to *api, q *request, header http.Hea
 
 // heldDuring gives an answer's room back when ctx ends.
 func (a *answer) heldDuring(ctx context.Context) *answer {
-	if a.room != nil {
+	if a.room != nil && a.room.HoldsRoom() {
 		context.AfterFunc(ctx, a.room.Release)
 	}
 	return a

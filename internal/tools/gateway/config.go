@@ -128,8 +128,12 @@ func (a *api) validate(m *rules.Mistakes, key string, c *Config) {
 	}
 	slices.SortStableFunc(a.routes, func(x, y *route) int { return x.pattern.compare(y.pattern) })
 	a.nameProviders()
+	line := rules.NewLine(a.Capacity)
 	for _, r := range a.routes {
 		r.validate(m, c)
+		if r.doubtClass() == assumed {
+			r.line = line
+		}
 	}
 	a.validateProviders(m, key)
 	a.validatePass(m, key+".pass")

@@ -36,6 +36,9 @@ func (c *call) perform(agent context.Context) *reply {
 	if err := c.awaitProviders(ctx); err != nil {
 		return c.refusal(err)
 	}
+	if err := c.AwaitPlace(c.route.line); err != nil {
+		return c.refusal(err)
+	}
 	c.effect.Finish = func([]byte) []byte { return jsondoc.Encode(result{c.Token}) }
 	c.effect.Call = func(ctx context.Context, grant *client.Grant) ([]byte, error) {
 		return c.Send(grant, func(token string) *answer {

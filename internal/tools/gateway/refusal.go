@@ -25,6 +25,8 @@ func (c *call) refusal(err error) *reply {
 		return refuseUndone(confirmation(undone))
 	}
 	switch {
+	case errors.Is(err, rules.ErrCrowded):
+		return refuseForNow("overloaded", "%v. Repeat this request later.", rules.ErrCrowded)
 	case errors.Is(err, client.ErrDiffers) && len(holders) > 0:
 		return c.refuseSecond(holders[0])
 	case errors.Is(err, client.ErrConflict) && len(holders) > 0 && !c.route.IsFollowUp() && slices.ContainsFunc(holders, isDone):

@@ -24,6 +24,7 @@ type route struct {
 	api     *api
 	key     string // Its place in the file.
 	pattern pattern
+	line    *rules.Line              // Nil unless its calls may be assumed.
 	sale    map[place]rules.Template // Of, as read.
 	reads   rules.Template           // Every placeholder that draws on the request.
 }

@@ -55,6 +55,8 @@ func (c *call) refusal(ctx context.Context, err error) *mcp.CallToolResult {
 		return notDone("this was done earlier and then cancelled, perhaps on purpose. Do not pay for it or arrange it again. Tell the user. %s", c.standsNow(err))
 	case finished:
 		return notDone("this part of the task has already been finished. Do not repeat this call. Tell the user.")
+	case errors.Is(err, rules.ErrCrowded):
+		return notDone("%v. Repeat this call later.", rules.ErrCrowded)
 	case errors.Is(err, client.ErrStale):
 		return withNote(advised(err), "In full:\n"+c.describe(c.whole(ctx, shownAsStale(err)), c.taskArguments()))
 	case isAboutAccount(err), errors.Is(err, client.ErrTaskClosed), errors.Is(err, client.ErrProviderDown), slices.ContainsFunc(holders, (*client.Claim).GetDisputed):

@@ -108,6 +108,13 @@ func (m *Metered) keepOnly(size int64) {
 	}
 }
 
+// HoldsRoom is false for a small answer.
+func (m *Metered) HoldsRoom() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.held > 0
+}
+
 // Release gives the room back. It may be called from any goroutine.
 func (m *Metered) Release() {
 	m.mu.Lock()

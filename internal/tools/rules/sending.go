@@ -28,6 +28,8 @@ type Sending[A interface {
 	Token   string // Set once the call has one.
 	Answer  A      // Set once the call has been sent, or is known not to have been.
 
+	ctx      context.Context
+	place    place
 	rule     *Rule
 	log      *slog.Logger
 	patience time.Duration
@@ -39,19 +41,27 @@ type Sending[A interface {
 // That the agent has gone counts only before the send. After that, giving up would turn an answer that is on its way into a doubt.
 func (s *Sending[A]) Start(agent context.Context, rule *Rule, wait time.Duration, log *slog.Logger) (_ context.Context, end func()) {
 	ctx, stop := context.WithCancelCause(context.WithoutCancel(agent))
-	s.rule, s.log, s.patience = rule, log, wait+Slack
+	s.ctx, s.rule, s.log, s.patience = ctx, rule, log, wait+Slack
 	s.detach = context.AfterFunc(agent, func() { stop(context.Cause(agent)) })
 	s.deadline = time.AfterFunc(s.patience, func() { stop(ErrNoAnswer) })
 	return ctx, func() {
+		s.place.leave()
 		s.deadline.Stop()
 		s.detach()
 		stop(nil)
 	}
 }
 
+// AwaitPlace comes before the call's Begin.
+func (s *Sending[A]) AwaitPlace(line *Line) error { return s.place.await(s.ctx, line) }
+
 // Send is the body of the effect's Call. It runs send at most once.
 func (s *Sending[A]) Send(g *client.Grant, send func(token string) A) (receipt []byte, err error) {
 	s.Granted = true
+	defer s.place.leave()
+	if err := s.place.keep(s.ctx); err != nil {
+		return nil, client.Declined(err)
+	}
 	if s.Token, err = g.ReadToken(); err != nil {
 		return nil, err
 	}
