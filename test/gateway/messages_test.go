@@ -132,10 +132,39 @@ func TestAMissFromACacheProvesNothing(t *testing.T) {
 	if got := w.requests()[1].Header.Get("Cache-Control"); got != "no-cache" {
 		t.Errorf("the search went with %q", got)
 	}
+	w.onNext(func(to http.ResponseWriter, _ func() object) { // No cache keeps the answer to a call.
+		to.Header().Set("Age", "1")
+		to.WriteHeader(http.StatusUnprocessableEntity)
+	})
+	w.expect("POST /tickets", `{"case": 2}`, `422 declined`)
 }
 
 func TestStripesLibraryGetsErrorsInStripesForm(t *testing.T) {
 	w := newWorld(t, fmt.Sprintf(assumedMail, ""))
 	w.expect("POST /send", `{}`, `400 refused {"error":"invalid","message":"Not done`)
 	w.expect("POST /send", `{}`, `400 refused {"error":{"type":"api_error","code":"invalid",.*"message":"Not done`, "X-Stripe-Client-User-Agent", "{}")
+}
+
+func TestA307ToAResultIsNoProofThatNothingRan(t *testing.T) {
+	w := newWorld(t, strings.Replace(tickets(""), `"routes": {`, `"routes": {"POST /send": {"subject": "mail"}, `, 1))
+	actAndRedirect := func(location string) {
+		w.onNext(func(to http.ResponseWriter, act func() object) {
+			act()
+			redirecting(307, location)(to, nil)
+		})
+	}
+	actAndRedirect("/thanks")
+	w.expect("POST /tickets", `{"case": 1}`, `200 done`)
+	actAndRedirect("/mails/17")
+	w.expect("POST /send", `{}`, `504 unknown`)
+}
+
+func TestMaskingSpoilsNoAnswerAndNoCancel(t *testing.T) {
+	w := newWorld(t, `"credentials": {"header.Authorization": "{env.API_ACCOUNT}:{env.API_KEY}", "query.key": "10002345"},
+		"routes": {"POST /tickets": {"subject": "{body.case}", "done": [{"path": "id"}], `+deletes+`}}`)
+	w.onNext(answering(201, `{"id": "wayfarer-1", "number": 10002345}`))
+	w.expect("POST /tickets", `{"case": 1}`, `201 done {"id": "wayfarer-1", "number": 10002345}`)
+	w.onNext(answering(201, `{"id": "file-secret-2"}`))
+	w.expect("POST /tickets", `{"case": 2}`, `201 done {"id": "REDACTED-2"}`)
+	w.expect("DELETE /tickets/REDACTED-2", ``, `409 refused .*kept`)
 }

@@ -83,11 +83,11 @@ func TestASecondHoldIsReleasedByItsSubject(t *testing.T) {
 
 func TestACancelIsNotTakenForAnUpdate(t *testing.T) {
 	w := newWorld(t, `"routes": {"PATCH /visits/{id}": {"subject": "{path.id}"}, "POST /visits": {"subject": "{body.fitter}",
-		"cancel": {"request": "PATCH /visits/{result.id}", "body": {"status": "cancelled"}, "cancelled": [{"status": 200}]}}}`)
+		"cancel": {"request": "PATCH /visits/{result.id}", "body": {"visit": {"status": "cancelled"}}, "cancelled": [{"status": 200}]}}}`)
 	_, id := w.make("POST /visits", `{"fitter": "ann"}`)
-	w.expect("PATCH /visits/"+id, `{"status": "cancelled", "note": "ill"}`, `409 refused .*no_such_effect`)
-	w.expect("PATCH /visits/"+id, `{"status": "confirmed"}`, `200 done`)
-	w.expect("PATCH /visits/"+id, `{"status": "cancelled"}`, `200 done {}`)
+	w.expect("PATCH /visits/"+id, `{"visit": {"status": "cancelled", "note": "ill"}}`, `409 refused .*no_such_effect`)
+	w.expect("PATCH /visits/"+id, `{"visit": {"status": "confirmed"}}`, `200 done`)
+	w.expect("PATCH /visits/"+id, `{"visit": {"status": "cancelled"}}`, `200 done {}`)
 	w.expect("POST /visits", `{"fitter": "ann"}`, `409 refused .*undone`)
 }
 

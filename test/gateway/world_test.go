@@ -254,7 +254,7 @@ func (w *world) serve(api string, more ...string) {
 }
 
 func (w *world) start(flags ...string) *process {
-	return startGateway(w, clusterAddrs(w), w.file, []string{"API_KEY=file-secret"}, flags...)
+	return startGateway(w, clusterAddrs(w), w.file, []string{"API_KEY=file-secret", "API_ACCOUNT=wayfarer"}, flags...)
 }
 
 // response is "STATUS OUTCOME BODY".

@@ -17,11 +17,13 @@ import (
 
 // answer is what came of one request to an API: a response, or else an error. It is a rules.Answer.
 type answer struct {
-	status    int // 0 for a record that a search or a person gave.
-	header    http.Header
-	body      []byte
-	shortened bool // The body was too large to store, and has only its small fields.
-	err       error
+	status     int // 0 for a record that a search or a person gave.
+	header     http.Header
+	body       []byte
+	shortened  bool // The body was too large to store, and has only its small fields.
+	err        error
+	mayBeStale bool  // A cache has answered a search, perhaps from before the call.
+	moved      error // Set if its redirect shows that the request did not run.
 
 	parsed jsondoc.Readings
 	room   *rules.Metered // That of its body, if it has just come.
@@ -62,7 +64,7 @@ func isSuccess(status int) bool {
 // NeverRan goes by the status even if the body was cut short.
 func (a *answer) NeverRan() error {
 	if a.status != 0 {
-		return rules.TurnedAway(a.status, nil)
+		return cmp.Or(a.moved, rules.TurnedAway(a.status, nil))
 	}
 	return rules.TurnedAway(0, a.err)
 }
@@ -82,10 +84,7 @@ func (a *answer) Meets(m rules.Matcher) bool {
 	return a.err == nil && fits && m.MatchContent(a)
 }
 
-// MeetsNegative is false for an answer from a cache, which may be from before the call.
-func (a *answer) MeetsNegative(m rules.Matcher) bool {
-	return a.Meets(m) && cmp.Or(a.header.Get("Age"), "0") == "0"
-}
+func (a *answer) MeetsNegative(m rules.Matcher) bool { return a.Meets(m) && !a.mayBeStale }
 
 func (a *answer) Text() string { return string(a.body) }
 

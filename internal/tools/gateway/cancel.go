@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -26,8 +27,8 @@ func (a *api) cancelledBy(method string, segments []string) []*route {
 // mayBeCancel reports a request that has all the fields of a route's cancel, and its fixed values, such as "status": "cancelled".
 // isMarked says that there are such values.
 func (r *route) mayBeCancel(q *request) (may, isMarked bool) {
-	given := q.values()
-	for where, value := range r.Cancel.sample().values() {
+	given := q.innerValues()
+	for where, value := range r.Cancel.sample().innerValues() {
 		isFixed := !strings.Contains(value, placeholder)
 		if _, has := given[where]; isFixed && given[where] != value || !has && value != placeholder+rules.FromCancelKey {
 			return false, false
@@ -172,6 +173,27 @@ func (q *request) values() map[place]string {
 		if all[place{rules.FromBody, name}] = jsondoc.Scalar(value); jsondoc.Scalar(value) == "" {
 			all[place{rules.FromBody, name}] = string(jsondoc.Encode(value))
 		}
+	}
+	return all
+}
+
+// innerValues is values with each object's own fields in its place.
+func (q *request) innerValues() map[place]string {
+	all := q.values()
+	var open func(name string, value any)
+	open = func(name string, value any) {
+		fields, isObject := value.(jsondoc.Object)
+		if !isObject {
+			all[place{rules.FromBody, name}] = cmp.Or(jsondoc.Scalar(value), string(jsondoc.Encode(value)))
+			return
+		}
+		delete(all, place{rules.FromBody, name})
+		for field, inner := range fields {
+			open(strings.TrimPrefix(name+"."+field, "."), inner)
+		}
+	}
+	if fields, isObject := q.document().(jsondoc.Object); isObject {
+		open("", fields)
 	}
 	return all
 }

@@ -219,29 +219,31 @@ func (d duties) SearchFor(claim *client.Claim) (string, error) {
 	return string(q.encode()), nil
 }
 
-func (d duties) Asked(claim *client.Claim) (all, rest jsondoc.Object) {
+func (d duties) Asked(claim *client.Claim) rules.Asked {
 	r, call := d.api.routeOf(claim)
 	if r == nil || r.Check == nil {
-		return nil, nil
+		return rules.Asked{}
 	}
 	call.parsed = nil // All of it is wanted.
-	rest, _ = call.document().(jsondoc.Object)
-	rest = jsondoc.Merged(rest, nil)
-	for _, flat := range []url.Values{call.fields(), pairs(call.Query)} { // The path's names are the file's, and not the API's.
+	body, isObject := call.document().(jsondoc.Object)
+	if !isObject {
+		body = jsondoc.Object{"": call.document()}
+	}
+	asked := rules.Asked{Values: jsondoc.Merged(body, nil), Searched: rules.PathsIn(r.Check.refs), Owners: r.pattern.names()}
+	segments, _ := splitPath(call.Path)
+	for _, flat := range []url.Values{call.fields(), pairs(call.Query), r.pattern.values(segments)} {
 		for name, given := range flat {
-			if rest[name] == nil && len(given) == 1 {
-				rest[name] = given[0]
+			all := []any{asked.Values[name]}
+			for _, value := range given {
+				all = append(all, value)
 			}
+			asked.Values[name] = all
 		}
 	}
-	all = rest
-	for _, ref := range r.Check.refs {
-		rest = jsondoc.With(rest, ref.Path, nil)
-	}
 	if r.Token != nil && call.TokenAt == r.Token.String() {
-		all = jsondoc.With(all, r.Token.name, claim.Token)
+		asked.Values, asked.Searched = jsondoc.With(asked.Values, r.Token.name, claim.Token), append(asked.Searched, r.Token.name)
 	}
-	return all, rest
+	return asked
 }
 
 func (d duties) Search(ctx context.Context, claim *client.Claim) (rules.Answer, error) {
@@ -251,7 +253,9 @@ func (d duties) Search(ctx context.Context, claim *client.Claim) (rules.Answer, 
 	}
 	header := d.api.accountHeaders(storedRequest(claim))
 	header.Set("Cache-Control", "no-cache")
-	return d.send(ctx, d.api, q, header).heldDuring(ctx), nil
+	a := d.send(ctx, d.api, q, header).heldDuring(ctx)
+	a.mayBeStale = cmp.Or(a.header.Get("Age"), "0") != "0"
+	return a, nil
 }
 
 func (d duties) Repeat(ctx context.Context, claim *client.Claim) (rules.Answer, error) {
@@ -279,7 +283,7 @@ func (duties) Stored(receipt []byte) rules.Answer { return stored(receipt) }
 // an assumed effect, which has no answer to read.
 func (r *route) canUndo(claim *client.Claim, call *request) bool {
 	return r.Cancel != nil && !claim.Assumed && len(claim.Amended) == 0 && !rules.CouldBeReplayed(r.Cancel.refs, claim) &&
-		!r.PassesOldAmount(r.Cancel.refs, r.scopeOf(call, claim), claim) && r.canFind(call, !r.Cancel.refs.Uses(rules.FromResult)) == nil
+		!isMasked(r.Cancel.refs, r.scopeOf(call, claim)) && !r.PassesOldAmount(r.Cancel.refs, r.scopeOf(call, claim), claim) && r.canFind(call, !r.Cancel.refs.Uses(rules.FromResult)) == nil
 }
 
 func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, _ error) {

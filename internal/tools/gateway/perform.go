@@ -44,7 +44,11 @@ func (c *call) perform(agent context.Context) *reply {
 		return c.Send(grant, func(token string) *answer {
 			header := make(http.Header, len(c.header)+1)
 			copyHeaders(header, c.header)
-			return c.send(ctx, c.route.api, c.request, header, c.route.withToken(token)...).heldDuring(agent)
+			a := c.send(ctx, c.route.api, c.request, header, c.route.withToken(token)...).heldDuring(agent)
+			if !c.mayLeadToResult(a.header.Get("Location")) {
+				a.moved = rules.Moved(a.status)
+			}
+			return a
 		})
 	}
 	effect, err := c.obtainDespiteChanges(ctx)

@@ -2,6 +2,7 @@ package mcpproxy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +97,7 @@ func failed(req *http.Request, res *http.Response, d *delivery) (*http.Response,
 		res.StatusCode, res.Body = http.StatusNotFound, http.NoBody // The MCP SDK ends its session only for such a 404.
 		return res, nil
 	}
-	why := rules.TurnedAway(res.StatusCode, nil)
+	why := cmp.Or(rules.TurnedAway(res.StatusCode, nil), rules.Moved(res.StatusCode))
 	if res.StatusCode == http.StatusRequestEntityTooLarge {
 		why = errors.New("the request is too large for the server (HTTP 413)")
 	}

@@ -8,7 +8,6 @@ import (
 
 	"intentledger/client"
 	"intentledger/client/checks"
-	"intentledger/internal/tools/jsondoc"
 )
 
 // A Sender makes the requests of a provider's checks, in one protocol.
@@ -16,8 +15,7 @@ type Sender interface {
 	// SearchFor returns what a search for the claim would send. Equal texts are equal searches.
 	SearchFor(*client.Claim) (string, error)
 	Search(context.Context, *client.Claim) (Answer, error)
-	// Asked returns the values of the claim's request, by the names that a record would give them: all, and those that its search does not go by.
-	Asked(*client.Claim) (all, rest jsondoc.Object)
+	Asked(*client.Claim) Asked
 	// Repeat sends the claim's own call again, with its token.
 	Repeat(context.Context, *client.Claim) (Answer, error)
 	// RuleOf is nil unless one of the file's rules made the claim.

@@ -37,11 +37,17 @@ func TurnedAway(status int, err error) error {
 		return ErrTooManyRequests
 	case status == http.StatusUnauthorized:
 		return errors.New("the server does not accept the credentials (HTTP 401)")
-	case status == http.StatusTemporaryRedirect, status == http.StatusPermanentRedirect: // Both ask for the same request at another address.
-		return fmt.Errorf("the server has moved (HTTP %d), so its url in the file must be corrected", status)
 	}
 	return nil
 }
 
 // IsRefusal reports a status with which a server says that it has not done as asked. It may have done a part.
 func IsRefusal(status int) bool { return status/100 == 3 || status/100 == 4 }
+
+// Moved returns why a request did nothing, if its status asks for the same request at another address.
+func Moved(status int) error {
+	if status == http.StatusTemporaryRedirect || status == http.StatusPermanentRedirect {
+		return fmt.Errorf("the server has moved (HTTP %d), so its url in the file must be corrected", status)
+	}
+	return nil
+}

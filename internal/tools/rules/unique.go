@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math/big"
 	"slices"
 	"strings"
-	"time"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/client"
@@ -32,16 +30,16 @@ func (c Checker) isItsOwn(ctx context.Context, claim *client.Claim, hit Answer) 
 	}
 	shown := c.compare(claim, record)
 	switch {
-	case isVoid(claim) && shown == differs:
+	case isVoid(claim) && shown.differs && !shown.shows:
 		return false, nil
 	case isVoid(claim):
 	case claim.Pending && len(claim.Receipt) > 0: // The provider has taken the call, and its answer shows whether it rewrites fields.
-		if shown == differs && c.compare(claim, c.Stored(claim.Receipt).Document()) != differs {
+		if shown.differs && !c.compare(claim, c.Stored(claim.Receipt).Document()).differs {
 			return false, errUnlike
 		}
 	case claim.NeverAssume:
 		return false, errRefused
-	case shown != agrees:
+	case shown.differs || !shown.shows:
 		return false, errUnlike
 	}
 	return c.isNoOtherCalls(ctx, claim, record, c.Ended.Match(hit))
@@ -79,7 +77,8 @@ func (c Checker) isNoOtherCalls(ctx context.Context, claim *client.Claim, record
 
 // isRecordOf reports whether a claim's receipt shows the very record, however its request spelled the unique value.
 func (c Checker) isRecordOf(claim *client.Claim, record any) bool {
-	return c.compare(claim, record) != differs && likenessOf(jsondoc.At(c.Stored(claim.Receipt).Document(), ""), jsondoc.At(record, "")) == agrees
+	receipt, _ := jsondoc.At(c.Stored(claim.Receipt).Document(), "").(jsondoc.Object)
+	return len(receipt) > 0 && !c.compare(claim, record).differs && Asked{Values: receipt}.compare(record, c.Result == "") == likeness{shows: true}
 }
 
 func isVoid(claim *client.Claim) bool { return claim.State == v1.ClaimState_CLAIM_STATE_VOID }
@@ -89,80 +88,18 @@ func (k *Check) MayUndo(claim *client.Claim) bool {
 	return !k.Unique || claim.State != v1.ClaimState_CLAIM_STATE_STRAY || hasToken(claim.Receipt, claim)
 }
 
-// likeness is what a record shows of a request. Of several fields' the greatest counts.
-type likeness int
-
-const (
-	silent likeness = iota
-	agrees
-	differs
-)
-
-// compare sets a record against a claim's request. Any record that is found has the values that were searched
-// for, so they are evidence only if the request has no others.
 func (c Checker) compare(claim *client.Claim, record any) likeness {
-	all, rest := c.Asked(claim)
-	record = jsondoc.At(record, "")
-	if likenessOf(all, record) == differs {
-		return differs
+	asked := c.Asked(claim)
+	if r := c.RuleOf(claim); r != nil {
+		asked.Task, asked.Owners = PathsIn(r.Task), append(asked.Owners, PathsIn(r.Subject)...)
 	}
-	hasMore := false
-	jsondoc.MapLeaves(rest, func(leaf any) any {
-		hasMore = hasMore || jsondoc.Scalar(leaf) != ""
-		return nil
-	})
-	if !hasMore {
-		return agrees
-	}
-	return likenessOf(rest, record)
+	return asked.compare(record, c.Result == "")
 }
 
-// likenessOf looks only at what both have, under the same names and in the same shape.
-func likenessOf(asked, shown any) (found likeness) {
-	switch asked := asked.(type) {
-	case jsondoc.Object:
-		fields, _ := shown.(jsondoc.Object)
-		for name, value := range asked {
-			found = max(found, likenessOf(value, fields[name]))
-		}
-	case []any:
-		items, _ := shown.([]any)
-		for _, value := range asked {
-			found = max(found, likenessInList(value, items))
-		}
-	default:
-		if a, b := jsondoc.Scalar(asked), jsondoc.Scalar(shown); a != "" && b != "" {
-			found = differs
-			if isSameValue(a, b) {
-				found = agrees
-			}
-		}
+// PathsIn returns the names that a template's placeholders read.
+func PathsIn(t Template) (paths []string) {
+	for _, ref := range t.Refs() {
+		paths = append(paths, ref.Path)
 	}
-	return found
-}
-
-// likenessInList allows for a list that the provider has sorted, or added to.
-func likenessInList(asked any, items []any) (found likeness) {
-	for _, item := range items {
-		one := likenessOf(asked, item)
-		if one == agrees {
-			return agrees
-		}
-		found = max(found, one)
-	}
-	return found
-}
-
-// isSameValue allows for how providers respell texts, numbers and times.
-func isSameValue(a, b string) bool {
-	if plainNumber.MatchString(a) && plainNumber.MatchString(b) {
-		x, _ := new(big.Rat).SetString(a)
-		y, _ := new(big.Rat).SetString(b)
-		return x.Cmp(y) == 0
-	}
-	x, notTime := time.Parse(time.RFC3339, a)
-	if y, err := time.Parse(time.RFC3339, b); notTime == nil && err == nil {
-		return x.Equal(y)
-	}
-	return strings.EqualFold(strings.Join(strings.Fields(a), " "), strings.Join(strings.Fields(b), " "))
+	return paths
 }
