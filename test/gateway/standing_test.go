@@ -138,13 +138,14 @@ func TestARecordThatDoneRulesOutIsNoSuccess(t *testing.T) {
 	const charge = `, ` + amount + `"purpose": "charge", "currency": "eur"`
 	for name, keys := range map[string]string{
 		"another value":         `[{"path": "status", "equals": "paid"}]`,
+		"a decline's value":     `[{"status": 200}], "declined": [{"status": 402, "path": "status", "equals": "requires_action"}]`,
 		"a null":                `[{"path": "paid_at"}]`,
 		"a charge with no sign": `[{"text": "paid in full"}]` + charge,
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, tickets(`, "done": `+keys), `"wait": "1s",`)
+			w := newWorld(t, strings.Replace(tickets(`, "done": `+keys), `{"path": "0"}`, `{"text": "reference"}`, 1), `"wait": "1s",`)
 			w.expect("POST /tickets", `{"case": 1, "amount": 300, "status": "requires_action", "paid_at": null}`, `504 unknown`)
-			w.awaitLog("what done asks for")
+			w.awaitLog("check failed")
 		})
 	}
 	t.Run("a ticket with no sign", func(t *testing.T) {
@@ -178,4 +179,12 @@ func TestARefundMayNameACaptureByItsOwnID(t *testing.T) {
 	_, id = w.make("POST /holds/"+id, `{"amount": 300}`)
 	w.make("POST /refunds/"+id, `{"amount": 80}`)
 	w.expect("POST /refunds/"+id, `{"amount": 80}`, `201 repeated`)
+}
+
+func TestAMailIsNoSale(t *testing.T) {
+	w := newWorld(t, `"routes": {"POST /charges": {`+amount+keyed+`, "purpose": "charge", "subject": "total", "currency": "eur"}, "POST /send": {"subject": "mail"},
+		"POST /refunds": {`+amount+keyed+`, "purpose": "refund", "of": {"body.order": "{result.order}"}, "key": "r"}}`)
+	for _, path := range []string{"/charges", "/send", "/refunds"} {
+		w.make("POST "+path, `{"order": 1, "amount": 80}`)
+	}
 }

@@ -247,3 +247,14 @@ func TestCallsThatMayBeAssumedStayWithinTheCapacity(t *testing.T) {
 		t.Errorf("%d calls came while the API was full", overruns.Load())
 	}
 }
+
+func TestAToolsLogsTakeNoRoomFromItsAnswer(t *testing.T) {
+	o := newOffice(t, "", "")
+	o.mails.Store("wordy", mailCall(func(w http.ResponseWriter, result string) {
+		for range 20 {
+			asEvent(w, `{"jsonrpc": "2.0", "method": "notifications/message", "params": {"level": "info", "data": "`+strings.Repeat("x", 1<<20)+`"}}`)
+		}
+		asEvent(w, result)
+	}))
+	o.expect("wordy", "", `"text":"sent"`)
+}

@@ -226,9 +226,9 @@ func TestARecheckByAUniqueFieldCancelsNothing(t *testing.T) {
 func TestAnotherAccountsRequestIsNoRepeat(t *testing.T) {
 	w := newWorld(t, `"pass_headers": ["X-Worker"], "routes": {"POST /send": {"subject": "receipt"}}`)
 	w.expect("POST /send", `{}`, `201 done`, "Authorization", "north", "X-Dry-Run", "true", "X-Worker", "1", "Idempotency-Key", "1")
-	w.expect("POST /send", `{}`, `201 repeated`, "Authorization", "north", "X-Dry-Run", "true", "X-Worker", "2", "X-Retry-Count", "1")
+	w.expect("POST /send", `{}`, `201 repeated`, "Authorization", "north", "X-Dry-Run", "true", "X-Worker", "2", "X-Retry-Count", "1", "Cf-Ray", "1")
 	w.expect("POST /send", `{}`, `409 refused .*headers Authorization\..*pass_headers."}`, "Authorization", "south", "X-Dry-Run", "true")
-	w.expect("POST /send", `{}`, `409 refused .*headers X-Dry-Run\.`, "Authorization", "north")
+	w.expect("POST /send", `{}`, `409 refused .*headers X-Dry-Run\..*"stands"`, "Authorization", "north")
 }
 
 func TestAStoredHeaderKeepsItsBytes(t *testing.T) {

@@ -202,7 +202,9 @@ func (c *call) refuseSecond(effect *client.Claim) *reply {
 	if maker != nil {
 		if names := c.route.api.differingHeaders(c.request, earlier); len(names) > 0 {
 			r.problem.Message += " It differs in the headers " + strings.Join(names, ", ") + ". If those do not matter, the gateway's file can list them under pass_headers."
-			return r // The answer may be another account's.
+			if slices.ContainsFunc(names, func(name string) bool { return secretName.MatchString(name) || namesAccount.MatchString(name) }) {
+				return r // The answer may be another account's.
+			}
 		}
 	}
 	// Another program's receipt may hold anything.

@@ -17,7 +17,7 @@ import (
 // findSale aims a follow-up at the sale that its request names.
 func (c *call) findSale(ctx context.Context, values rules.Scope) error {
 	named, err := c.claims(ctx, c.step.Task, func(claim *client.Claim) bool {
-		if !isSale(claim) && !rules.AddsToSale(claim) || !c.route.mayHaveBeenAt(claim.Provider) || !c.route.names(claim, values) {
+		if !isSale(claim) && !rules.AddsToSale(claim) || !c.route.mayFollowUp(claim) || !c.route.names(claim, values) {
 			return false
 		}
 		sale := storedRequest(claim)
@@ -40,6 +40,11 @@ func (c *call) findSale(ctx context.Context, values rules.Scope) error {
 		c.effect.Of = sale.Part.Sale
 	}
 	return nil
+}
+
+// mayFollowUp reports a call at the route's provider, or one with money at another of its API's.
+func (r *route) mayFollowUp(claim *client.Claim) bool {
+	return claim.Provider == r.Provider || claim.Part.GetStated() && r.mayHaveBeenAt(claim.Provider)
 }
 
 // isSale reports a call that was made, and that follows up no other.

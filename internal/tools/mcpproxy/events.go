@@ -8,29 +8,36 @@ import (
 	"sync"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
+
+	"intentledger/internal/tools/rules"
 )
 
 // An eventSieve reads the server-sent events that answer one call. It notes the call's response, and
 // drops any event that is no JSON-RPC message, such as one that was cut short.
 type eventSieve struct {
+	room   *rules.Metered
 	lines  *bufio.Reader
 	body   io.Closer
 	id     jsonrpc.ID
 	answer *incoming
 	ended  sync.Once
 
-	sound []byte // What has yet to be handed on.
-	err   error  // What comes after that.
+	hasResponse bool
+	sound       []byte // What has yet to be handed on.
+	err         error  // What comes after that.
 }
 
-func newEventSieve(events io.Reader, body io.Closer, id jsonrpc.ID, answer *incoming) *eventSieve {
-	return &eventSieve{lines: bufio.NewReader(events), body: body, id: id, answer: answer}
+func newEventSieve(events *rules.Metered, body io.Closer, id jsonrpc.ID, answer *incoming) *eventSieve {
+	return &eventSieve{room: events, lines: bufio.NewReader(events), body: body, id: id, answer: answer}
 }
 
 func (s *eventSieve) Read(into []byte) (int, error) {
 	for len(s.sound) == 0 {
 		if s.err != nil {
 			return 0, s.err
+		}
+		if !s.hasResponse {
+			s.room.Restart()
 		}
 		s.sound = s.nextEvent()
 	}
@@ -57,6 +64,7 @@ func (s *eventSieve) nextEvent() (event []byte) {
 			return nil
 		}
 		if response, isResponse := message.(*jsonrpc.Response); isResponse && response.ID == s.id {
+			s.hasResponse = true
 			s.end(response)
 		}
 		event = slices.Concat(event, []byte("data: "), data, []byte("\n"))

@@ -78,3 +78,8 @@ func (r *Rule) rulesOut(record Answer) bool {
 		return m.MatchContent(record) || isSilent && !r.Pays() && !r.IsFollowUp()
 	})
 }
+
+// showsDecline reports a record with a value that declined names. It has no status, so that is not asked of it.
+func (r *Rule) showsDecline(record Answer) bool {
+	return !r.accepted(record) && slices.ContainsFunc(r.Declined, func(m Matcher) bool { return m.Equals != nil && m.MatchContent(record) })
+}

@@ -92,7 +92,7 @@ func (c Checker) readRecord(claim *client.Claim, a Answer) ([]byte, bool, error)
 	// The record stands in for the call's result, so what the rule's own matchers say of it counts too.
 	r, record := c.RuleOf(claim), c.Stored(receipt)
 	switch {
-	case r != nil && r.WasDeclined(record):
+	case r != nil && (r.WasDeclined(record) || r.showsDecline(record)):
 		return nil, false, a.Unread()
 	case pending, r != nil && r.Pending.Match(record):
 		return receipt, true, checks.ErrPending

@@ -53,13 +53,13 @@ func (ms Matchers) Match(a Answer) bool { return slices.ContainsFunc(ms, a.Meets
 // MatchNegative is Match for an outcome that says that a call did nothing.
 func (ms Matchers) MatchNegative(a Answer) bool { return slices.ContainsFunc(ms, a.MeetsNegative) }
 
-// readAFieldOf reports that a search's answer matches by its text, or by a field that others ask for too, such as its status.
+// readAFieldOf reports that a search's answer matches by a field that others ask for too, such as its status.
 func (ms Matchers) readAFieldOf(others Matchers, a Answer) bool {
 	return slices.ContainsFunc(ms, func(m Matcher) bool {
 		isTheirs := func(other Matcher) bool {
 			return other.Path != "" && strings.HasSuffix("."+m.Path, "."+other.Path) && (m.Equals != nil || other.Equals == nil)
 		}
-		return (m.Text != nil || slices.ContainsFunc(others, isTheirs)) && a.Meets(m)
+		return slices.ContainsFunc(others, isTheirs) && a.Meets(m)
 	})
 }
 

@@ -108,6 +108,12 @@ func (m *Metered) keepOnly(size int64) {
 	}
 }
 
+// Restart is for a stream whose messages so far have been passed on. The next one counts as an answer of its own.
+func (m *Metered) Restart() {
+	m.read, m.length = 0, -1
+	m.keepOnly(0)
+}
+
 // HoldsRoom is false for a small answer.
 func (m *Metered) HoldsRoom() bool {
 	m.mu.Lock()
