@@ -92,7 +92,7 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 		if c.Ended {
 			return "It has failed, lapsed or been cancelled at " + p + ", and nothing has taken its place.", remedy
 		}
-		return "It was cancelled for a replacement, which has not been made.", remedy
+		return "It was cancelled for a replacement which has not been made, or it was a replacement and has been rolled back.", remedy
 	case v1.LooseEnd_LOOSE_END_UNPAID:
 		return "It has failed or been cancelled, and nothing has taken its place, but some of the effects that it was for still stand.",
 			"Have a step make it again, or cancel those effects. To accept the loss, settle it as CANCELLED."
