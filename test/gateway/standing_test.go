@@ -162,13 +162,37 @@ func TestAnAdditionDoesNotPassItsRoutesBudget(t *testing.T) {
 }
 
 func TestACancelPassesNoOutdatedAmount(t *testing.T) {
-	w := newWorld(t, `"routes": {"POST /charges": {`+amount+keyed+`, "purpose": "charge", "subject": "{body.total}", "currency": "eur", "charged": "{result.total}",
-		"cancel": {"request": "DELETE /charges/{result.id}?cents={body.cents}", "cancelled": [{"status": 204}]}}}`)
-	for total, want := range map[string]string{"300": `204 done`, "309": `409 refused .*kept`} {
-		_, id := w.make("POST /charges", `{"amount": 300, "cents": 30000, "total": `+total+`}`)
-		w.expect("DELETE /charges/"+id+"?cents=30000", ``, want)
+	for name, c := range map[string]struct{ passes, given, total, want string }{
+		"it is what was taken": {`{body.amount}`, `300`, `300`, `200 done`},
+		"it is not":            {`{body.amount}`, `300`, `309`, `409 refused .*kept`},
+		"in cents":             {`{body.cents}`, `30000`, `309`, `409 refused .*kept`},
+		"in an object":         {`{body.sum}`, `{"value": 300}`, `309`, `409 refused .*kept`},
+		"only a like id":       {`{body.order_id}`, `300`, `309`, `200 done`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, `"routes": {"POST /charges": {"amount": "{body.amount}", "decimals": 2, `+keyed+`, "purpose": "charge", "subject": "total", "currency": "eur",
+				"charged": "{result.total}", "cancel": {"request": "PUT /charges/{result.id}", "body": {"back": "`+c.passes+`"}, "cancelled": [{"status": 200}]}}}`)
+			_, id := w.make("POST /charges", `{"amount": 300, "cents": 30000, "sum": {"value": 300}, "order_id": 300, "total": `+c.total+`}`)
+			w.expect("PUT /charges/"+id, `{"back": `+c.given+`}`, c.want)
+		})
 	}
-	w.expectRows(1)
+}
+
+func TestACancelIsNoRepeatBesideALaterDoubt(t *testing.T) {
+	w := newWorld(t, `"routes": {"POST /seats": {"subject": "{body.seat}", "cancel": {"request": "DELETE /seats/{result.seat}", "cancelled": [{"status": 204}]}}}`)
+	w.make("POST /seats", `{"seat": "7A"}`)
+	w.expect("DELETE /seats/7A", ``, `204 done`)
+	w.onNext(failAfterActing)
+	w.despite("POST /seats", `{"seat": "7A"}`, `504 unknown`)
+	w.expect("DELETE /seats/7A", ``, `503 refused .*unresolved`)
+}
+
+func TestATransferIsNotTakenForItsOwnReversal(t *testing.T) {
+	w := newWorld(t, `"routes": {"POST /transfers": {"subject": "{body.to}", "cancel": {"request": "POST /transfers", "headers": {"X-Reverses": "{result.id}"},
+		"body": {"from": "{body.to}", "to": "{body.from}", "currency": "eur"}, "cancelled": [{"status": 201}]}}}`)
+	w.make("POST /transfers", `{"from": "firm", "to": "ann", "currency": "eur"}`)
+	w.make("POST /transfers", `{"from": "ann", "to": "firm", "currency": "eur"}`)
+	w.expect("POST /transfers", `{"from": "firm", "to": "ann", "currency": "eur"}`, `201 repeated`)
 }
 
 func TestARefundMayNameACaptureByItsOwnID(t *testing.T) {

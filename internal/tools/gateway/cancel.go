@@ -26,9 +26,17 @@ func (a *api) cancelledBy(method string, segments []string) []*route {
 
 // mayBeCancel reports a request that has all the fields of a route's cancel, and its fixed values, such as "status": "cancelled".
 // isMarked says that there are such values.
-func (r *route) mayBeCancel(q *request) (may, isMarked bool) {
+func (r *route) mayBeCancel(q *request, header http.Header) (may, isMarked bool) {
+	u := r.Cancel
+	if !slices.Concat(u.path, u.query, u.Body.Refs(), slices.Concat(slices.Collect(maps.Values(u.Form))...)).Uses(rules.FromResult, rules.FromToken) {
+		for name, value := range u.Headers { // Only those name the effect.
+			if value.Uses(rules.FromResult, rules.FromToken) && header.Get(name) == "" {
+				return false, false
+			}
+		}
+	}
 	given := q.innerValues()
-	for where, value := range r.Cancel.sample().innerValues() {
+	for where, value := range u.sample().innerValues() {
 		isFixed := !strings.Contains(value, placeholder)
 		if _, has := given[where]; isFixed && given[where] != value || !has && value != placeholder+rules.FromCancelKey {
 			return false, false
@@ -44,8 +52,8 @@ func (c *call) cancelOrCall(ctx context.Context, cancelled []*route) *reply {
 	whole, isMarked := *c.request, false
 	whole.parsed = nil // Its route has read only some fields.
 	cancelled = slices.DeleteFunc(cancelled, func(r *route) bool {
-		may, marked := r.mayBeCancel(&whole)
-		isMarked = isMarked || marked
+		may, marked := r.mayBeCancel(&whole, c.header)
+		isMarked = isMarked || marked && r != c.route // A transfer back has the fixed values of any transfer.
 		return !may || c.route.IsFollowUp()
 	})
 	if len(cancelled) > 0 {
@@ -90,8 +98,9 @@ func (g *Gateway) cancel(ctx context.Context, routes []*route, q *request, heade
 	if err != nil {
 		return g.ledgerRefusal(task, err)
 	}
-	for _, effect := range slices.Backward(found) {
-		if r, _ := a.routeOf(effect); isNamed(effect) {
+	for i, effect := range slices.Backward(found) {
+		// A later call may have made anew what has gone, under the same name.
+		if r, _ := a.routeOf(effect); isNamed(effect) && (i == len(found)-1 || effect.State != v1.ClaimState_CLAIM_STATE_COMPENSATED) {
 			return g.undo(ctx, r, effect)
 		}
 	}

@@ -137,21 +137,28 @@ func (c *Config) mayBeAmount(ref rules.Part, claim *client.Claim) (may bool) {
 		return false
 	}
 	filled, _ := c.argumentsFor(rules.Arguments{"value": rules.Template{ref}}, original(claim))
-	first := rules.SignificantDigits(strconv.FormatInt(claim.Amended[0].Amount, 10))
+	first := significantDigits(strconv.FormatInt(claim.Amended[0].Amount, 10))
 	jsondoc.MapLeaves(filled, func(leaf any) any {
 		_, isNumber := leaf.(json.Number)
 		may = may || isNumber && ref.Source == rules.FromResult
 		if first == "" {
 			may = may || isNumber || moneyText.MatchString(jsondoc.Scalar(leaf))
 		} else {
-			may = may || rules.SignificantDigits(jsondoc.Scalar(leaf)) == first
+			may = may || significantDigits(jsondoc.Scalar(leaf)) == first
 		}
 		return leaf
 	})
 	return may
 }
 
-var moneyText = regexp.MustCompile(`^(\p{Sc}|[A-Z]{3} )? ?\d[\d.,]* ?(\p{Sc}|[A-Z]{3})?$`)
+var (
+	notDigits = regexp.MustCompile(`\D`)
+	moneyText = regexp.MustCompile(`^(\p{Sc}|[A-Z]{3} )? ?\d[\d.,]* ?(\p{Sc}|[A-Z]{3})?$`)
+)
+
+func significantDigits(text string) string {
+	return strings.Trim(notDigits.ReplaceAllString(text, ""), "0")
+}
 
 // picks reports whether the agent's arguments ask for the cancellation with wanted. Any
 // argument that it would drop, such as a partial amount, asks for something else.

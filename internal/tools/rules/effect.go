@@ -74,30 +74,21 @@ func (r *Rule) PassesOldAmount(refs Template, call Scope, claim *client.Claim) b
 	if r.Amount == nil {
 		return false
 	}
-	text := func(t Template) string {
-		filled, _ := t.Fill(call)
-		return filled
-	}
-	isNow := func(number string) bool {
-		amount, err := parseAmount(number, *r.Decimals)
-		return err != nil || amount == claim.Amount
-	}
-	outdated := slices.DeleteFunc([]string{text(r.Amount), text(r.Charged)}, isNow)
-	return slices.ContainsFunc(refs, func(ref Part) bool {
-		sent := text(Template{ref})
-		isOld := func(old string) bool { return SignificantDigits(old) == SignificantDigits(sent) }
-		if slices.Contains(r.Charged, ref) {
-			return !isNow(sent)
+	var outdated []*big.Rat // In each unit that a provider may want.
+	for _, t := range []Template{r.Amount, r.Charged} {
+		text, _ := t.Fill(call)
+		if old, err := parseAmount(text, *r.Decimals); err == nil && old != claim.Amount {
+			outdated = append(outdated, asNumber(text), big.NewRat(old, 1), big.NewRat(old, 100))
 		}
-		return plainNumber.MatchString(sent) && slices.ContainsFunc(outdated, isOld)
+	}
+	isOutdated := func(l leaf) bool {
+		sent := asNumber(l.text)
+		isID := len(l.name) > 0 && l.name[len(l.name)-1] == "id"
+		return sent != nil && !isID && slices.ContainsFunc(outdated, func(old *big.Rat) bool { return old.Cmp(sent) == 0 })
+	}
+	return slices.ContainsFunc(refs, func(ref Part) bool {
+		return slices.ContainsFunc(leavesOf(call.Value(ref), wordsOf(ref.Path)), isOutdated)
 	})
-}
-
-var notDigits = regexp.MustCompile(`\D`)
-
-// SignificantDigits are the same for an amount in any unit, as for 300.00 and 30000.
-func SignificantDigits(text string) string {
-	return strings.Trim(notDigits.ReplaceAllString(text, ""), "0")
 }
 
 // Intent is as much of a call's intent as can be read, even with an error.

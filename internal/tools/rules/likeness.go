@@ -16,6 +16,8 @@ type Asked struct {
 	Searched []string       // The names of those that its search goes by. Any record that is found has them.
 	Owners   []string       // Of those that say whom or what it is for, as its subject does.
 	Task     []string       // Of those that name its task.
+
+	answered any // The call's own answer, if it had one. It shows which values the provider rewrites.
 }
 
 // likeness is what a record shows of a request. Both may hold.
@@ -70,16 +72,14 @@ const maxComparisons = 1 << 20
 
 // compare sets a record against the request. With isWrapped, the record is somewhere inside a search's whole answer.
 func (a Asked) compare(record any, isWrapped bool) (found likeness) {
-	shown := leavesOf(record, nil)
+	shown, answered := leavesOf(record, nil), leavesOf(a.answered, nil)
 	wanted := leavesOf(a.Values, nil)
-	if len(wanted)*len(shown) > maxComparisons {
+	if len(wanted)*(len(shown)+len(answered)) > maxComparisons {
 		return likeness{shows: true, differs: true}
 	}
 	hasTask, hasOwners, hasAll, hasText := false, true, true, false
 	for _, asked := range wanted {
-		namesakes := asked.namesakesIn(shown, isWrapped)
-		mayBeIt := func(theirs leaf) bool { return !differ(asked.text, theirs.text) }
-		found.differs = found.differs || len(namesakes) > 0 && !slices.ContainsFunc(namesakes, mayBeIt)
+		found.differs = found.differs || asked.isGainsaidIn(shown, isWrapped) && !asked.isGainsaidIn(answered, true)
 		if asked.isAmong(a.Searched) {
 			continue
 		}
@@ -90,6 +90,12 @@ func (a Asked) compare(record any, isWrapped bool) (found likeness) {
 	}
 	found.shows = hasTask || hasOwners && (hasAll || hasText)
 	return found
+}
+
+// isGainsaidIn reports that some leaves have this one's name, and that none of them may be its value.
+func (l leaf) isGainsaidIn(shown []leaf, isWrapped bool) bool {
+	namesakes := l.namesakesIn(shown, isWrapped)
+	return len(namesakes) > 0 && !slices.ContainsFunc(namesakes, func(theirs leaf) bool { return !differ(l.text, theirs.text) })
 }
 
 // namesakesIn also takes a name without its first word, since an API may want {"visit": {"note": ...}} and show {"note": ...}.

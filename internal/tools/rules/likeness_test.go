@@ -41,3 +41,12 @@ func TestWhatARecordShowsOfARequest(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWhatItsOwnAnswerRewroteIsForgiven(t *testing.T) {
+	asked := Asked{Values: jsondoc.Object{"guest": "bob", "status": "new"}, answered: jsondoc.Object{"guest": "bob", "status": "queued"}}
+	for guest, differs := range map[string]bool{"bob": false, "ann": true} {
+		if got := asked.compare(jsondoc.Object{"guest": guest, "status": "booked"}, false); got.differs != differs {
+			t.Errorf("the record of %s: %+v", guest, got)
+		}
+	}
+}

@@ -33,8 +33,8 @@ func (c Checker) isItsOwn(ctx context.Context, claim *client.Claim, hit Answer) 
 	case isVoid(claim) && shown.differs && !shown.shows:
 		return false, nil
 	case isVoid(claim):
-	case claim.Pending && len(claim.Receipt) > 0: // The provider has taken the call, and its answer shows whether it rewrites fields.
-		if shown.differs && !c.compare(claim, c.Stored(claim.Receipt).Document()).differs {
+	case claim.Pending && len(claim.Receipt) > 0: // The provider has taken the call, so the record need not show that.
+		if shown.differs {
 			return false, errUnlike
 		}
 	case claim.NeverAssume:
@@ -90,6 +90,7 @@ func (k *Check) MayUndo(claim *client.Claim) bool {
 
 func (c Checker) compare(claim *client.Claim, record any) likeness {
 	asked := c.Asked(claim)
+	asked.answered = c.Stored(claim.Receipt).Document()
 	if r := c.RuleOf(claim); r != nil {
 		asked.Task, asked.Owners = PathsIn(r.Task), append(asked.Owners, PathsIn(r.Subject)...)
 	}
