@@ -23,9 +23,22 @@ The field is only a hint, so it needs no level. A node of 0.9.0 never sends it a
 
 A dropped message is a lost one, which Raft and the rules for old disks already bear. The simulator's seeds with full disks use a bound of 4 KiB, so their followers drop appends beside any slow write.
 
+## Giving a replica up on a full disk
+
+Erasing a replica takes three writes before it frees a byte, and those wait behind all the others ([XR5](bugs/XR5-added-nodes-free-no-full-disk.md)). Each try below is one run on a disk of 300 MiB, with a reserve of 27 and 15 MB of writes a second.
+
+| Try | Result |
+| --- | --- |
+| A ballast of 27 MiB, given up when a replica is being erased | Never given up. A replica is erased only once the directory has been stored. |
+| Given up as soon as the directory no longer lists the replica | The other replicas caught up, and took it all. |
+| The node also takes no entries for 3 s | Two replicas got as far as their erasing. The entries of the stall's first second took the room, once in the log and once in the state. |
+| 54 MiB | 64 MiB were free after 6 s. |
+
+That backlog does not shrink with the disk. So the ballast is 128 MiB, and twice the reserve on a disk of under 640 MiB.
+
 ## What it costs
 
-One atomic load for each append, and one addition for each entry. A follower that has dropped appends catches up after the next heartbeat, so up to 100 ms later.
+Each data folder holds 128 MiB more of ballast. Each append costs an atomic load, and each entry an addition. A follower that has dropped appends catches up after the next heartbeat, so up to 100 ms later.
 
 ## What is left
 

@@ -27,7 +27,7 @@ func (n *control) health() peers.Health {
 		MemoryShort: n.config.MemoryShort != nil && n.config.MemoryShort(),
 		MemoryTight: n.config.MemoryTight != nil && n.config.MemoryTight(),
 		Room:        n.room,
-		DiskStalled: n.diskWatch.Stalled(n.Disk().Disk, n.now),
+		DiskStalled: n.diskWatch.Stalled(n.Disk().Disk, n.now) || n.now < n.makesRoomUntil,
 		Strained:    n.anyReport(func(r shard.Report) bool { return r.Strained }),
 	}
 	if n.config.GrowthPerS != nil {

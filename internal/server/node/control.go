@@ -118,6 +118,7 @@ func (n *control) publishCondition() {
 		Resting:       n.judge.Resting(n.now),
 		ReturnGap:     n.judge.ReturnGap(n.now, n.preferred),
 		Sick:          n.judge.Sick(),
+		MakesRoom:     n.now < n.makesRoomUntil,
 		Dismissals:    n.dismissals,
 		Line:          n.lines.News(n.now),
 		Backlogged:    n.backlogs.Any(n.now),

@@ -100,6 +100,8 @@ type Config struct {
 	MemoryTight func() bool
 	// Space is what the disk has left. Nil means that it is ample.
 	Space func() room.Space
+	// SetErasing is told whether a replica waits to be erased. It may be nil.
+	SetErasing func(bool)
 	// HandshakeWait is how long the first client in line has waited for its TLS handshake. It may be nil.
 	HandshakeWait func() time.Duration
 	// DistrustsKeys is as in partition.Host. It may be nil.

@@ -2,14 +2,21 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	"intentledger/internal/server/room"
+	"intentledger/internal/server/shard"
 )
+
+// makesRoomFor covers the erasing of a replica, from the storing of the directory to the removal of its files.
+const makesRoomFor = 3 * time.Second
 
 // spacing follows the room on the node's disk; see package room.
 type spacing struct {
 	space room.Space
 	room  room.Level
+	// Until then a full disk is erasing replicas, with the ballast that was kept for that.
+	makesRoomUntil time.Duration
 }
 
 func (n *control) tickRoom() {
@@ -18,6 +25,13 @@ func (n *control) tickRoom() {
 	}
 	before := n.room
 	n.space = n.config.Space()
+	erasing := n.anyReport(func(r shard.Report) bool { return r.Erasing })
+	if n.config.SetErasing != nil {
+		n.config.SetErasing(erasing)
+	}
+	if erasing && n.space.Refused {
+		n.makesRoomUntil = n.now + makesRoomFor
+	}
 	if n.room = before.After(n.space); n.room == before {
 		return
 	}

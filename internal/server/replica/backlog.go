@@ -22,8 +22,8 @@ const (
 func (r *Replica) logHasRoom() bool {
 	limit := r.tuning.BacklogBytes
 	switch {
-	case r.host.DiskStalled() && r.host.MemoryShort():
-		return false // The log may still be written, but the tasks that its entries change cannot leave memory.
+	case r.host.TakesNothing():
+		return false
 	case r.host.DiskStalled():
 		limit /= partWhenStalled
 	case r.unsyncedBytes == 0:

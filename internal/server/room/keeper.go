@@ -32,6 +32,9 @@ type ballast struct {
 var (
 	// forWork lets the work under way end, and forStart lets the folder be opened once that room is used up too.
 	forWork, forStart = ballast{"ballast", 32 * mib}, ballast{"ballast-for-start", 4 * mib}
+	// forErasing lets a replica that has moved away be erased, which takes writes before it frees anything. It must cover
+	// the entries that wait ahead of those, in the log and again in the state. A small disk gives it twice its reserve.
+	forErasing = ballast{"ballast-for-erasing", 128 * mib}
 	// Most of forStart is left for the elections that follow a start on a full disk.
 	forNextStart = ballast{forStart.name, mib}
 )
@@ -44,9 +47,11 @@ type Keeper struct {
 
 	space     atomic.Pointer[Space]
 	refusedAt atomic.Pointer[time.Time]
+	erasing   atomic.Bool
 
-	mu              sync.Mutex // Held while the ballast changes.
-	opening, isLaid bool
+	mu               sync.Mutex // Held while the ballast changes.
+	opening, isLaid  bool
+	isLaidForErasing bool
 }
 
 // NewKeeper takes the reserve in bytes, or 0 for the default.
@@ -99,14 +104,26 @@ func (k *Keeper) look() {
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if erasing := (ballast{forErasing.name, min(forErasing.bytes, 2*s.Reserve)}); !k.isLaidForErasing && !k.opening && !s.Refused && s.Free > 2*erasing.bytes {
+		k.isLaidForErasing = true // It comes back before the others, since more replicas may follow.
+		k.layOrNote(erasing)
+	}
 	work := ballast{forWork.name, min(forWork.bytes, s.Reserve/4)}
 	if !k.isLaid && !k.opening && !s.Refused && s.Free > s.Reserve+2*(work.bytes+forStart.bytes) {
 		k.isLaid = true
-		if err := errors.Join(k.lay(forStart), k.lay(work)); err != nil {
-			k.log.Debug("no room could be set aside for a full disk", "error", err)
-		}
+		k.layOrNote(forStart)
+		k.layOrNote(work)
 	}
 }
+
+func (k *Keeper) layOrNote(b ballast) {
+	if err := k.lay(b); err != nil {
+		k.log.Debug("no room could be set aside for a full disk", "error", err)
+	}
+}
+
+// SetErasing says whether a replica waits to be erased. It does not wait for the disk.
+func (k *Keeper) SetErasing(erasing bool) { k.erasing.Store(erasing) }
 
 func (k *Keeper) wasJustRefused() bool { return time.Since(*k.refusedAt.Load()) < refusedFor }
 
@@ -135,5 +152,12 @@ func (k *Keeper) dropBallast() (dropped bool) {
 	defer k.mu.Unlock()
 	k.isLaid = false
 	drop := func(b ballast) bool { return os.Remove(filepath.Join(k.dir, b.name)) == nil }
-	return drop(forWork) || k.opening && drop(forStart)
+	if drop(forWork) || k.opening && drop(forStart) {
+		return true
+	}
+	if !k.erasing.Load() {
+		return false
+	}
+	k.isLaidForErasing = false
+	return drop(forErasing)
 }

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-func TestTheBallastForAStartIsKeptForOneAndAllReturnsWithTheRoom(t *testing.T) {
+func TestEachBallastIsKeptForItsUseAndAllReturnWithTheRoom(t *testing.T) {
 	dir := t.TempDir()
 	k := NewKeeper(dir, mib, slog.New(slog.DiscardHandler))
 	wantFiles := func(when string, want ...string) {
@@ -23,11 +23,14 @@ func TestTheBallastForAStartIsKeptForOneAndAllReturnsWithTheRoom(t *testing.T) {
 		}
 	}
 	_ = k.Open(func() error { return nil })
-	wantFiles("at first", forWork.name, forStart.name)
+	wantFiles("at first", forWork.name, forErasing.name, forStart.name)
 
 	k.Await(syscall.ENOSPC)
 	k.Await(syscall.ENOSPC)
-	wantFiles("on a full disk", forStart.name)
+	wantFiles("on a full disk", forErasing.name, forStart.name)
+	k.SetErasing(true)
+	k.Await(syscall.ENOSPC)
+	wantFiles("once a replica is to be erased", forStart.name)
 	_ = k.Open(func() error {
 		k.Await(syscall.ENOSPC)
 		wantFiles("in a start on a full disk")
@@ -40,5 +43,5 @@ func TestTheBallastForAStartIsKeptForOneAndAllReturnsWithTheRoom(t *testing.T) {
 
 	k.refusedAt.Store(new(k.refusedAt.Load().Add(-refusedFor)))
 	k.look()
-	wantFiles("with room", forWork.name, forStart.name)
+	wantFiles("with room", forWork.name, forErasing.name, forStart.name)
 }

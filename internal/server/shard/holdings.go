@@ -29,6 +29,7 @@ type holdings struct {
 
 	whereabouts
 
+	erasing      int // groups
 	freeLogAt    time.Duration
 	flushing     bool
 	checkMovesAt time.Duration
@@ -147,6 +148,7 @@ func (s *Shard) erase(id uint32) {
 		r.Close()
 	}
 	g.erasing = true
+	s.erasing++
 	delete(s.searches, id)
 	s.disk.Log.Drop(id)
 	s.disk.AfterSync(func() {
@@ -157,6 +159,7 @@ func (s *Shard) erase(id uint32) {
 			return s.disk.State.Flush()
 		}, func() {
 			g.erasing = false
+			s.erasing--
 			s.place(replica.Unknown)
 		})
 	})

@@ -39,6 +39,12 @@ func (h replicaHost) MemoryShort() bool                    { return h.s.Node.Con
 func (h replicaHost) Reopen(r *replica.Replica)            { h.s.reopen(r) }
 func (h replicaHost) Wake(r *replica.Replica)              { h.s.wake(&h.s.groups[r.Group()]) }
 
+// TakesNothing covers a stalled state too. The log may then still be written, but the tasks that its entries change cannot leave memory.
+func (h replicaHost) TakesNothing() bool {
+	own := h.s.Node.Condition()
+	return own.MakesRoom || own.DiskStalled && own.MemoryShort
+}
+
 func (h replicaHost) Send(to uint64, m *wire.GroupMessage) {
 	if h.s.awaitsCopies && m.GetAsk() != nil {
 		return

@@ -17,6 +17,7 @@ type Report struct {
 	Recovered  bool // So are those that their groups count on, which one that is joining is not.
 	Rebuilding bool // One of those has lost its data.
 	Empty      bool // It has no replica, and should have none.
+	Erasing    bool // A replica that has moved away has yet to leave the disk.
 	Unvouched  bool // One of its replicas waits for its peers' word.
 	Accepted   bool // One of its replicas is known to be this member's latest start.
 
@@ -32,11 +33,13 @@ func (s *Shard) publishReport() {
 		Whole:      !s.removed(),
 		Recovered:  true,
 		Empty:      len(s.replicas) == 0 && len(s.wanted) == 0,
+		Erasing:    s.erasing > 0,
 		writesPerS: s.scheduler.WritesPerS(),
 	}
 	for _, r := range s.replicas {
 		report.CatchingUp = report.CatchingUp || r.CatchingUp()
 		report.Unvouched = report.Unvouched || !r.Vouched()
+		report.Erasing = report.Erasing || s.groups[r.Group()].retired
 		report.Accepted = report.Accepted || r.Accepted()
 		report.unsavedBytes += r.Unsaved()
 	}

@@ -58,6 +58,7 @@ type Condition struct {
 	Sick       bool
 	Dismissals int // how often it has sent its clients away
 	Line       leases.LineNews
+	MakesRoom  bool // Its disk was full, and what is free now is for erasing the replicas that have moved away.
 	Backlogged bool // As in leases.Backlogs.
 	// DistrustsKeys is as in partition.Host.
 	DistrustsKeys bool

@@ -113,6 +113,7 @@ func (s *Shard) retireOrRecall(r *replica.Replica) {
 	switch {
 	case unlisted && !g.retired:
 		g.retired = true
+		s.stayAlert() // So that it reports that.
 		r.Close()
 		delete(s.searches, g.id)
 	case !unlisted && g.retired:
