@@ -1,16 +1,16 @@
 // Keeps the ledger from taking a call for made that was not: which errors show no send, and word of that until it is heard.
 import type { Bridge, RequestOf } from "./bridge.js";
-import { isCode, isControlFlow, LedgerError, messageOf } from "./errors.js";
+import { isAFrameworksOwn, isCode, isControlFlow, LedgerError, messageOf } from "./errors.js";
 import { abortable, GRACE_MS, ignore, type Signal, sleep, within } from "./signals.js";
 import { MIN_ROUND_MS } from "./wait.js";
 
 /**
- * True of a framework's pause, the SDK's own error and a mistake in the program. The tool may have sent first, so a person must look.
+ * True of a framework's pause or error, the SDK's own error and a mistake in the program. The tool may have sent first, so a person must look.
  * A call that is cancelled is like one that timed out. So is a failed `fetch`, whose TypeError has a cause.
  */
 export function showsNoSend(error: unknown): boolean {
   if (!(error instanceof Error) || error.name === "CancelledFailure") return false;
-  return isControlFlow(error) || error instanceof LedgerError || error instanceof ReferenceError || (error instanceof TypeError && error.cause === undefined);
+  return isControlFlow(error) || isAFrameworksOwn(error) || error instanceof LedgerError || error instanceof ReferenceError || (error instanceof TypeError && error.cause === undefined);
 }
 
 /** Those that their callers have stopped waiting for: at most one for each call that an outage has met. */

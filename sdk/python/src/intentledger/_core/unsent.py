@@ -5,7 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from .._gen.intentledger.v1 import ledger_pb as pb
-from .._signals import is_signal
+from .._signals import is_a_frameworks_own, is_signal
 from ..errors import LedgerError, Unavailable
 from .scope import spawn
 
@@ -20,7 +20,7 @@ _CUT_OFF = {
 
 
 def shows_no_send(error: BaseException) -> bool:
-    """True of a framework's pause or retry, the SDK's own error and a mistake in the program.
+    """True of a framework's pause, retry or error, the SDK's own error and a mistake in the program.
 
     The tool may have sent first, so a person must look. A tool that is cut off is like one that timed out.
     """
@@ -28,7 +28,7 @@ def shows_no_send(error: BaseException) -> bool:
         return any(map(shows_no_send, error.exceptions))
     if any(kind.__name__ in _CUT_OFF for kind in type(error).__mro__):
         return False
-    return is_signal(error) or isinstance(error, (LedgerError, *_MISTAKES))
+    return is_signal(error) or is_a_frameworks_own(error) or isinstance(error, (LedgerError, *_MISTAKES))
 
 
 class UnheardFails:
