@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { hasToolCall, isStepCount, Output, type StopCondition, tool, type ToolSet } from "ai";
+import { APICallError, hasToolCall, isStepCount, Output, type StopCondition, tool, type ToolSet } from "ai";
 import { Declined, Pending } from "intentledger";
 import { cancelAnyEffect, streamText, withContext } from "intentledger/vercel";
 import { z } from "zod";
@@ -296,4 +296,12 @@ test("a stream that its reader drops still finishes its step, and a failure to f
   const { response, ended } = await streamText(ledger, { ...step, requires: [] }, options());
   void response?.textStream.cancel();
   assert.deepEqual(await ended, { paused: false, result: "booked" });
+});
+
+test("the failure of a model that was to write a mail is not taken for the mail", async () => {
+  const { step } = await trip();
+  const mailer = { name: `mail-${step.task}`, ifUnknown: "assume_done" } as const;
+  await ledger.setProvider(mailer);
+  const call = () => Promise.reject(new APICallError({ message: "the writer is down", url: "http://127.0.0.1/", requestBodyValues: {} }));
+  await assert.rejects(ledger.perform({ ...step, patienceMs: 1_000 }, { intent: { kind: "email" }, provider: mailer, request: "Hello", call }), { parked: true });
 });
