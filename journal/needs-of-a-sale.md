@@ -15,7 +15,7 @@ Two steps make 9,604 runs, which take a second on five cores.
 | Now | 0 | 0 |
 
 The eight were two rollbacks in a row, and a difference that was paid twice after a charge with no needs. It has no trip for XM8, XC1, XC4 or XC7, which have scenarios.
-It also missed YK11, in which two requests ask for one change. A tester found that within minutes of the fix that bred it.
+It missed YK11 and YM1, in which two requests ask for one change. It did catch two mistakes in the fixes of YM5 and YM9.
 
 ## Which amounts end a listing
 
@@ -38,6 +38,19 @@ That half is a guess. A tip of 7 stays listed, but a wrong 120 for a room of 200
 A retry may pay the 900 of a room that it did not get, or add a difference that another step has paid. Refusing once was the testers' proposal. It fails, since a queue delivers the job again, and the second try pays.
 Refusing every fixed amount would stop programs with tax for good. So the one amount that is known to be wrong is always refused, and any other is granted and listed.
 The cost is that a job which only repeats itself never finishes, although its money is right.
+
+## What the fixes bred
+
+A tester wrote right programs against the first version, and found about ten that had worked on 0.9.0 (YM1 to YM14). They had three causes.
+
+- Letting additions commute removed the refusal that had also stopped two steps from paying one difference. That needs a rule of its own.
+- Joining needs made `on_loss` and the duty to mend a sale reach bookings that a part had never paid for.
+- Doubt was too wide: every amount after a kept room, and every difference that could not be added up.
+
+The same tester's 400 random trips with exact amounts on one sale were never listed or refused. On 0.9.0, 144 of them were.
+
+Two of its stories still pay wrongly (YM3). A retry catches `Differs`, keeps the room by its token and pays the other price: the call book has no entry for a refusal over an owed effect.
+Or it keeps an old charge with no needs and then books a dearer room, which nothing ties to that charge.
 
 ## What it cost
 

@@ -4,8 +4,8 @@ Status: fixed.
 
 A model tester found it. A second delivery made no call and finished, while the guard's question waited.
 
-**Cause.** Only a question with a model's wording held a Finish up.
+**Cause.** A finished step answered any Begin with its result.
 
-**Fix.** A guard's does too, until its call is made, declined or rejected.
+**Fix.** A Begin with a yes is UNDONE if the step finished without the call and without any yes. Holding the Finish up was tried first. The run that follows a no looks the same, and could then never finish (YM14).
 
 **Test.** The scenarios in `second_calls.txt`.

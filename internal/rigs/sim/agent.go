@@ -326,8 +326,8 @@ func (g *agent) resolve(c *v1.Claim, provisional bool) {
 		Attempt: g.attempt, Token: c.Token, Seq: g.seq, WaitMs: g.waitMs(), Provisional: provisional,
 		Resolution: pick(g.dice, v1.Resolution_RESOLUTION_ADOPT, v1.Resolution_RESOLUTION_CANCEL),
 	}
-	if r.Rollback = g.rollsBack(r.Resolution); r.Rollback {
-		g.trip.rolledBack = append(g.trip.rolledBack, c.Token)
+	if r.Rollback = g.rollsBack(r.Resolution); r.Rollback && c.Step == g.step { // That of another step's is refused.
+		g.rolledBack = append(g.rolledBack, c.Token)
 	}
 	result := g.send(r)
 	if result.GetResolve() != nil && c.Step != g.step {

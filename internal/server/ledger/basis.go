@@ -369,7 +369,7 @@ func (t rulebook) paidSilentlyFor(sale, booking *claim) bool {
 		case part.failed() || !booked.books() || booked.amount == 0:
 			return false
 		case (purpose == purposeAdd || purpose == purposeCapture) && part.at > booked.at && part.stepName == booked.stepName && part.details().own >= booked.amount:
-			return len(t.dependentsOfChain(booking)) == 0 && t.lastChangeOf(booking) != nil && !t.namedNewNeeds(part)
+			return len(t.dependentsOfChain(booking)) == 0 && t.lastChangeOf(booking) != nil && len(t.newNeedsOf(part)) == 0
 		case purpose == purposeCharge || purpose == purposeCapture:
 			return (part.at > booked.at || t.paidInAdvance(part, booking)) && len(t.partsNeededAtGrant(part)) == 0
 		}
@@ -377,10 +377,18 @@ func (t rulebook) paidSilentlyFor(sale, booking *claim) bool {
 	})
 }
 
-// namedNewNeeds reports whether a follow-up was granted for an effect that the part before it was not.
-func (t rulebook) namedNewNeeds(part *claim) bool {
+// newNeedsOf returns the first parts of the effects that a part was granted for, and the part before it was not.
+func (t rulebook) newNeedsOf(part *claim) []offset {
+	needs := t.needsAtGrant(part)
+	if t.graph.amendedBy(part.at) == 0 || t.onlyHeld(t.baseOf(part)) {
+		return needs
+	}
 	had := t.needsAtGrant(t.baseOf(part))
-	return slices.ContainsFunc(t.needsAtGrant(part), func(at offset) bool { return !slices.Contains(had, at) })
+	return slices.DeleteFunc(needs, func(at offset) bool { return slices.Contains(had, at) })
+}
+
+func (t rulebook) wasFirstFor(part, booking *claim) bool {
+	return slices.Contains(t.newNeedsOf(part), t.graph.original(booking.at))
 }
 
 // paidInAdvance reports whether a step made a charge when nothing stood that it could be for, and then a booking.

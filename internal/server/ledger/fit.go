@@ -14,7 +14,7 @@ import (
 
 // inheritBasis is for an amendment that keeps its sale's needs, and may name more. It returns how well the sale then fits, and the
 // attempt that must still deal with that.
-func (x *call) inheritBasis(c, base *claim, needs []*v1.Need, named []*claim) (misfit ends, blamed offset) {
+func (x *call) inheritBasis(c, base *claim, needs []*v1.Need, named []*claim, priced bool) (misfit ends, blamed offset) {
 	misfit, namesNeeds := base.ends&endsOfBasis, len(needs) > 0
 	if c.purpose() == unstated {
 		misfit &^= endPresumed // A new total is for the bookings as they are.
@@ -24,13 +24,15 @@ func (x *call) inheritBasis(c, base *claim, needs []*v1.Need, named []*claim) (m
 	}
 	x.noteBasis(c, x.graph.basisOf(base.at))
 	byBlamed := base.blamed != 0 && x.stepNameOf(base.blamed) == c.stepName
-	mayMend := byBlamed || namesNeeds || c.purpose() == purposeAdd || c.purpose() == purposeCapture // Another step's refund is goodwill.
+	pays := c.purpose() == purposeAdd || c.purpose() == purposeCapture // Another step's refund is goodwill.
+	mayMend := byBlamed || namesNeeds || pays && !x.hasUnneededBooking(c.step)
 	switch {
 	case mayMend && x.mendByAmount(c, base, namesNeeds):
 		misfit = 0
 	case !namesNeeds:
 		return misfit, base.blamed
-	case !c.givesBack() && (!x.isPayment(base) || x.onlyHeld(base)): // No money was paid for what has gone.
+	case !c.givesBack() && !x.isPayment(base), misfit.has(endBaseLost) && (byBlamed || priced) && x.takesWordFor(c, base, named, priced):
+		x.setBases(c, oldestOf(append(x.standingNeeds(c), slices.DeleteFunc(slices.Clone(named), func(need *claim) bool { return need.at == base.at })...), noLimit))
 		x.noteBasis(c, basis{since: x.history.End()})
 		misfit = x.misfitOf(c)
 	case !misfit.has(endBaseLost):
@@ -78,14 +80,19 @@ func (t rulebook) firstDoubted(sale *claim, b basis) offset {
 func (x *call) mendByAmount(c, base *claim, namesNeeds bool) bool {
 	bookings := x.namedNow(c)
 	if !x.paysExactly(c, x.refundedOf(base)) {
-		if !requests.IsFollowUp(c.purpose()) || !x.isPayment(base) || c.givesBack() && !namesNeeds {
+		if !requests.IsFollowUp(c.purpose()) || !x.isPayment(base) {
 			return false
 		}
-		then := x.lastFitOf(base)
+		then := x.lastFitOf(c)
+		paidApart, isShared := x.paidApartForLost(then, base, bookings)
 		isDropped := func(booking *claim) bool {
 			return slices.Contains(then.lineages, x.graph.lineageOf(booking.at)) && !x.graph.anyOfLineage(then.needs, booking.at)
 		}
-		if !x.movesWithPrice(then, c, base, bookings) {
+		switch {
+		case c.givesBack() && !namesNeeds && !isShared: // It may be goodwill.
+			return false
+		case paidApart > 0 && x.paidSince(then, c, base) == -paidApart, x.movesWithPrice(then, c, base, bookings):
+		default:
 			if bookings = slices.DeleteFunc(bookings, isDropped); !x.movesWithPrice(then, c, base, bookings) {
 				return false
 			}
@@ -93,6 +100,82 @@ func (x *call) mendByAmount(c, base *claim, namesNeeds bool) bool {
 	}
 	x.setBases(c, bookings)
 	return true
+}
+
+// paidApartForLost is for a sale whose parts each paid for their own bookings, with or without tax. If some of those have gone
+// since a fit, and nothing else has changed, it adds up the parts that were only for them.
+func (t rulebook) paidApartForLost(then fit, sale *claim, bookings []*claim) (sum int64, isShared bool) {
+	var lost []offset
+	for _, at := range then.needs {
+		if !hasClaim(bookings, t.unchangedHeir(t.claimAt(at))) {
+			lost = append(lost, t.graph.original(at))
+		}
+	}
+	if len(then.needs)-len(lost) != len(bookings) || len(then.presumed) > 0 {
+		lost = nil
+	}
+	left := len(lost)
+	for _, part := range t.partsOf(sale) {
+		if part.failed() || part.givesBack() || part.purpose() == purposeHold || part.purpose() == unstated {
+			continue
+		}
+		own := t.newNeedsOf(part)
+		isShared = isShared || len(own) > 0 && part.stated.key != ""
+		if len(own) > 0 && !slices.ContainsFunc(own, func(at offset) bool { return !slices.Contains(lost, at) }) {
+			sum, left = sum+part.details().own, left-len(own)
+		}
+	}
+	return sum * int64(count(left == 0)), isShared
+}
+
+// takesWordFor reports whether an add that names its changed bookings counts as their difference, although the sums do not show
+// that. Either the bookings have no prices in its currency, or it was worked out from them and is half to twice their difference.
+func (t rulebook) takesWordFor(c, base *claim, named []*claim, priced bool) bool {
+	if c.givesBack() || c.details().own == 0 || t.firstDoubted(c, t.graph.basisOf(c.at)) != 0 {
+		return false
+	}
+	then, bookings := t.lastFitOf(c), t.namedNow(c)
+	price, priceThen := totalOf(bookings), t.priceAt(then, then.needs)
+	if price == 0 && priceThen == 0 || slices.ContainsFunc(named, func(booking *claim) bool { return !requests.SameCurrency(booking.currency(), c.currency()) }) {
+		return true
+	}
+	share := float64(t.paidSince(then, c, base)) / float64(price-priceThen)
+	return priced && c.stated.asked != totalOf(named) && 0.5 <= share && share <= 2
+}
+
+// refitAfterAmount follows a move in which a follow-up turns out to have had another amount than it was granted.
+func (x *call) refitAfterAmount(c *claim, was *status) {
+	pays := c.purpose() == purposeAdd || c.purpose() == purposeCapture
+	if !pays || c.state != committed || !x.isPayment(c) {
+		return
+	}
+	judged := was.details().own
+	if was.commitSeq == 0 {
+		var granted fact
+		x.readKind(c.at, factGranted, &granted)
+		judged = granted.status.details().own
+	}
+	if c.details().own == judged {
+		return
+	}
+	base := x.baseOf(c)
+	switch {
+	case c.ends.has(endsOfBasis):
+		if x.mendByAmount(c, base, false) {
+			x.noteBasis(c, basis{since: x.history.End()})
+			f := x.move(c, c.state, causeNoted)
+			f.status.ends, f.status.blamed = c.ends&^endsOfBasis, 0
+			x.record(&f, nil, c)
+		}
+	case x.graph.at(base.at).unfoundedAt != 0 && !x.onlyHeld(base) && judged != 0 && !x.paysExactly(c, x.refundedOf(c)) && x.hasLostNeedOf(base):
+		x.doubtAmount(c)
+		x.setEnds(c, c.ends|endPresumed)
+	}
+}
+
+// hasLostNeedOf reports whether a booking that a part was granted for has changed or gone.
+func (t rulebook) hasLostNeedOf(part *claim) bool {
+	return slices.ContainsFunc(t.partsNeededAtGrant(part), func(at offset) bool { return t.unchangedHeir(t.claimAt(at)).gone() })
 }
 
 // anyOfLineage reports whether one of some claims is of the same lineage as another.

@@ -168,7 +168,7 @@ func (x *call) grantImport(r *v1.ImportRequest, s *step, granted *fact, follows 
 	if follows != nil {
 		x.relate(c.at, relationOf[follows.How], x.findClaimByText(follows.Token).at)
 	}
-	return c, x.recordNeeds(c, r.Needs, needs.bases)
+	return c, x.recordNeeds(c, r.Needs, needs.bases, false)
 }
 
 // recordImport takes nil for base if the effect follows none.

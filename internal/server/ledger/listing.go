@@ -131,6 +131,7 @@ func (x *call) followMove(c *claim, was *status) {
 	if c.state == void && was.state != void {
 		x.misleadAgain(c)
 	}
+	x.refitAfterAmount(c, was)
 	x.noteCorrection(c, was)
 	x.tellSilentCharges(c, was)
 	x.loseIfGone(c)

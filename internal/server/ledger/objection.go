@@ -50,8 +50,12 @@ func (x *call) object(s *step, o *objection) *v1.Result {
 	if o.overBook && !x.lingers {
 		x.abandonBook(s)
 	}
-	if o.kind == notItsOwn && s.awaitsRepeat(o.claims[0]) && !x.onlyAsks {
+	switch {
+	case o.kind != notItsOwn || x.onlyAsks:
+	case s.awaitsRepeat(o.claims[0]):
 		x.noteStuck(s, v1.Reason_REASON_CONFLICT, o.claims[0])
+	default: // It may have meant all of the sale, so that is listed until the step finishes or begins again.
+		x.droppedStep, x.droppedFor = s, append(x.droppedFor, x.heir(o.claims[0]))
 	}
 	if o.kind == laterEffect {
 		x.noteRefusedAsUndone(s)

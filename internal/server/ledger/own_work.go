@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"slices"
+
 	"intentledger/internal/server/ledger/limits"
+	"intentledger/internal/server/ledger/requests"
 )
 
 // A cancel takes a whole sale. So a step that means to undo its own work must not reach another's: the stay to which it has
@@ -46,7 +49,15 @@ func (t rulebook) tookEarlierPlace(c *claim) bool {
 	return false
 }
 
+// outlastsRollback reports whether a sale is still wanted once its step has rolled it back, as when another step has paid with it.
+func (t rulebook) outlastsRollback(c *claim) bool {
+	parts := t.partsOf(c)
+	return t.tookEarlierPlace(c) || t.isPayment(c) && slices.ContainsFunc(parts, func(part *claim) bool {
+		return part.stepName != parts[0].stepName && requests.IsFollowUp(part.purpose()) && part.stated.key != "" && !part.givesBack() && !part.failed() && part.details().own > 0
+	})
+}
+
 // staysWanted reports whether the rollback of an effect that has gone, or is going, leaves it wanted.
 func (t rulebook) staysWanted(s *step, c *claim) bool {
-	return c.stepName != s.name || t.tookEarlierPlace(c)
+	return c.stepName != s.name || t.outlastsRollback(c)
 }

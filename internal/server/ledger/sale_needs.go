@@ -12,9 +12,20 @@ import (
 // part then needs both rooms, so the sale is unfounded if Ann's goes.
 
 // startsNeedsAnew reports whether the needs that an amendment names are all that its sale has. A new total is for all that it
-// names, and so is the one capture of a hold.
+// names, and before a hold's first capture nothing has been paid for.
 func (t rulebook) startsNeedsAnew(c, base *claim) bool {
-	return !requests.IsFollowUp(c.purpose()) || c.purpose() == purposeCapture && t.onlyHeld(base) && c.totals().held == 0
+	return !requests.IsFollowUp(c.purpose()) || c.purpose() == purposeCapture && t.onlyHeld(base)
+}
+
+// paysForMore reports whether the sale of a follow-up that has just been granted also pays for other effects than the named ones.
+// The loss of one must then not cancel the payment of all.
+func (t rulebook) paysForMore(c *claim, named []*claim) bool {
+	if len(named) == 0 || !requests.IsFollowUp(c.purpose()) || c.givesBack() || !t.isPayment(c) {
+		return false
+	}
+	base := t.baseOf(c)
+	isOther := func(need *claim) bool { return !hasClaim(named, need) }
+	return slices.ContainsFunc(t.standingNeeds(c), isOther) || base.totals().paid > 0 && !t.hasNeeds(base)
 }
 
 // joinNeeds gives a follow-up its sale's wants beside its own, and returns its bases. named are the effects that its own needs name.
@@ -24,8 +35,9 @@ func (x *call) joinNeeds(c, base *claim, needs []*v1.Need, named []*claim) []*cl
 	outgrowing := slices.DeleteFunc(slices.Clone(named), func(effect *claim) bool {
 		return x.hasBase(base.at, effect) || !slices.ContainsFunc(had, func(wanted slot) bool { return effect.overlaps(&wanted) })
 	})
-	if len(outgrowing) > 0 && !x.paysForNew(c, base, outgrowing, len(outgrowing) == len(named)) {
-		named = slices.DeleteFunc(slices.Clone(named), func(effect *claim) bool { return hasClaim(outgrowing, effect) })
+	if len(outgrowing) > 0 {
+		paid := x.paidAmong(c, base, outgrowing, len(outgrowing) == len(named))
+		named = slices.DeleteFunc(slices.Clone(named), func(effect *claim) bool { return hasClaim(outgrowing, effect) && !hasClaim(paid, effect) })
 	}
 	return oldestOf(append(x.standingNeeds(base), named...), noLimit)
 }
@@ -40,21 +52,31 @@ func withWantsOf(wants []slot, needs []*v1.Need) []slot {
 	return wants
 }
 
-// paysForNew reports whether a follow-up is for the bookings that have outgrown its sale. It is if it names only those. If it
-// names all lodging, an add of 180 may be for a new room of 200 at a discount, but a tip of 7 is not.
-func (t rulebook) paysForNew(c, base *claim, added []*claim, namesOnlyThose bool) bool {
-	switch price := totalOf(added); {
-	case !t.isPayment(base), price == 0, t.onlyHeld(base):
-		return true
-	case c.givesBack() || c.details().own < 0 || c.stated.asked == 0:
-		return false
+// paidAmong returns those of the bookings that have outgrown a sale which a follow-up pays for. That is all, if it names only those.
+// If it names all lodging, an add of 180 may be for a new room of 200 at a discount, but a tip of 7 is not. Its step's own rooms come first.
+func (t rulebook) paidAmong(c, base *claim, added []*claim, namesOnlyThose bool) []*claim {
+	switch {
+	case !t.isPayment(base), totalOf(added) == 0:
+		return added
+	case c.givesBack() || c.details().own < 0:
+		return nil
 	case namesOnlyThose || !requests.SameCurrency(added[0].currency(), c.currency()):
-		return true
-	default:
-		then := t.lastFitOf(base)
-		spare := t.paidSince(then, c, base) - (totalOf(t.standingNeeds(base)) - t.priceAt(then, then.needs))
-		return max(spare, c.stated.asked) > price/2
+		return added
 	}
+	then := t.lastFitOf(base)
+	priceThen, paidThen := t.priceAt(then, then.needs), then.part.totals().paid
+	covered := float64(max(t.paidSince(then, c, base)-(totalOf(t.standingNeeds(base))-priceThen), c.stated.asked))
+	if 0 < paidThen && paidThen < priceThen { // The sale is a deposit.
+		covered *= float64(priceThen) / float64(paidThen)
+	}
+	own := slices.DeleteFunc(slices.Clone(added), func(booking *claim) bool { return booking.stepName != c.stepName })
+	switch {
+	case covered > float64(totalOf(added)+totalOf(own))/2 || len(own) == len(added) && covered > float64(totalOf(own))/2:
+		return added
+	case covered > float64(totalOf(own))/2:
+		return own
+	}
+	return nil
 }
 
 // givesBack reports whether a part is a refund or a release, and so pays for nothing.

@@ -27,8 +27,13 @@ func (lack *shortfall) dropsSecondCall(s *success, inTheWay map[token]bool) bool
 		if n.Refused != v1.Reason_REASON_DIFFERS || n.AskedAmount == nil || noted.attempt != lack.attemptOf(first.at) {
 			return false
 		}
-		isForOtherNeeds := len(n.Needs) > 0 && !slices.Equal(converted[offset](n.Needs), lack.partsNeededAtGrant(first))
-		return !followsUp || !isForOtherNeeds && *n.AskedAmount != s.named.details().own && *n.AskedAmount != s.effect.totals().paid
+		paysIt := func(part *claim) bool {
+			return part.at > b.place && !part.failed() && !part.givesBack() && (*n.AskedAmount == part.details().own || *n.AskedAmount == part.totals().paid)
+		}
+		needs := lack.needsIn(n)
+		hasTakenOnNeeds := slices.ContainsFunc(needs, func(need *claim) bool { return !lack.wasFirstFor(first, need) }) &&
+			!slices.ContainsFunc(needs, func(need *claim) bool { return !lack.hasBase(s.effect.at, lack.heir(need)) })
+		return !followsUp || !hasTakenOnNeeds && !slices.ContainsFunc(lack.partsOf(s.effect), paysIt)
 	})
 }
 
@@ -36,7 +41,7 @@ func (lack *shortfall) dropsSecondCall(s *success, inTheWay map[token]bool) bool
 // That mail may say "we could not refund you", so it is not kept for one that says "80 is on its way".
 func (t rulebook) followedDecline(s *step, effect *claim, r *v1.ClaimRequest) bool {
 	i, own := s.place(effect.at)
-	if !own || effect.at > s.began || r.InLoop || !t.isPlain(effect) {
+	if !own || effect.at > s.began || r.InLoop || !t.isPlain(effect) || !t.settingsOf(effect.provider).GetNothingToUndo() {
 		return false
 	}
 	attempt, later := t.attemptOf(effect.at), s.claims[max(i, len(s.claims)-callsSearched):]

@@ -27,10 +27,7 @@ func (u stepTurns) stillAsked() []*wire.CallTerms {
 	return slices.DeleteFunc(slices.Clone(q.Calls), func(terms *wire.CallTerms) bool {
 		answer := q.AnswerTo(terms.Id)
 		waits := answer == turns.UnderWay || answer == turns.Done && turn != nil && !u.metDecline(terms, q, turn)
-		if terms.Id == "" && terms.Unmade != nil { // It is a guard's, and has no turn to say that it was tried.
-			waits = answer != turns.Rejected && !u.claimedSince(offset(q.At), func(c *claim) bool { return c.failure == declined && c.isFor(terms) })
-		}
-		return terms.Wording == 0 && terms.Id != "" || terms.Unmade == nil || !waits || u.choseOtherwise(terms, q)
+		return terms.Wording == 0 || terms.Unmade == nil || !waits || u.choseOtherwise(terms, q)
 	})
 }
 
@@ -90,4 +87,30 @@ func (u stepTurns) wasAskedAbout(c *claim) bool {
 		q := u.questionAt(offset(p.At))
 		return q != nil && slices.ContainsFunc(q.Calls, c.isFor)
 	})
+}
+
+// skippedByFinish returns a call that a guard asked about, if the step finished without it before the yes came. A guard's
+// question holds no run up, since a run that follows a no looks just the same. So it is the yes that must not be told "done".
+func (t rulebook) skippedByFinish(s *step, approval string) *wire.CallTerms {
+	asked := t.turnAt(approval)
+	if asked <= s.order() || asked > s.result {
+		return nil
+	}
+	u, waiting := t.turnsOf(s), []*wire.CallTerms(nil)
+	for at := range t.factsBeyond(s.order(), false) {
+		var f fact
+		if at > s.result {
+			break
+		}
+		switch t.read(at, &f); {
+		case at < asked || f.kind != factTurn && f.kind != factGranted || t.stepNameOf(f.attempt) != s.name:
+		case f.kind == factGranted:
+			waiting = slices.DeleteFunc(waiting, func(terms *wire.CallTerms) bool { return terms.Unmade.GetIntent() != nil && t.claimAt(at).isFor(terms) })
+		case at == asked:
+			waiting = u.TurnFact(uint64(at)).GetPaused().GetCalls()
+		case u.TurnFact(uint64(at)).GetResumed() != nil:
+			return nil
+		}
+	}
+	return firstThat(waiting, func(terms *wire.CallTerms) bool { return terms.Id == "" && terms.Unmade.GetIntent() != nil })
 }

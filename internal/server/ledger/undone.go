@@ -51,8 +51,11 @@ func (x *call) beginAtFinishedStep(s *step, r *v1.BeginRequest) *v1.Result {
 		return x.refuse(v1.Reason_REASON_UNRESOLVED, leaving, "%s/%s finished, but %v; ask again once that has ended", x.key.Name, s.name, leaving[0])
 	}
 	undone := x.lostEffects(s)
-	switch {
-	case len(undone) == 0:
+	switch skipped := x.skippedByFinish(s, r.Approval); {
+	case len(undone) == 0 && skipped != nil && r.Reopen != s.epoch:
+		return x.refuseUndone(s, nil, "%s/%s finished without the call that this approval is for, %s; it runs again only if it is reopened",
+			x.key.Name, s.name, termsInWords(skipped))
+	case len(undone) == 0 && skipped == nil:
 		x.notePreventedRerun(s, r)
 		return x.beginResult(s, r)
 	case r.Reopen == s.epoch:

@@ -22,6 +22,10 @@ func (t rulebook) ruleOnBeliefs(r *v1.ClaimRequest, v *claimVerdict) claimRuling
 	case purpose == purposeCharge:
 		return t.ruleOnKeptBookings(asked, r, v)
 	case (purpose == purposeAdd || purpose == purposeCapture) && t.isPayment(v.base):
+		if later := t.paidBackSince(v); later != nil {
+			v.objection = &objection{kind: laterEffect, claims: []*claim{v.base}, laterStep: later.stepName}
+			return claimObjected
+		}
 		if ruling := t.ruleOnDifference(asked, v); ruling != claimGranted {
 			return ruling
 		}
@@ -32,12 +36,41 @@ func (t rulebook) ruleOnBeliefs(r *v1.ClaimRequest, v *claimVerdict) claimRuling
 
 // ruleOnKeptBookings is for a retry that asks for the Ritz at 900, is handed the Savoy at 450, and then asks to pay a fixed amount.
 func (t rulebook) ruleOnKeptBookings(asked int64, r *v1.ClaimRequest, v *claimVerdict) claimRuling {
-	s := v.step
-	if s.book == nil || v.pricedFromNeeds(r) {
+	isAdd := r.Terms.Purpose == purposeAdd
+	if v.step.book == nil || v.pricedFromNeeds(r) || isAdd && v.base.ends.has(endBaseLost|endPresumed) { // inheritBasis judges a difference.
 		return claimGranted
 	}
-	var kept []*claim
-	var price, believed int64
+	kept, believed := t.keptAtOtherPrices(r, v)
+	if len(kept) == 0 {
+		return claimGranted
+	}
+	price, total := totalOf(kept), t.priceOfBookingsPaid(r, v)
+	forAnother, paidBefore := t.otherWorkOf(v.step, asked, kept)
+	switch namesNeeds := len(r.Needs) > 0; {
+	case asked == total, forAnother && !namesNeeds:
+	case believed != 0 && (asked == total-price+believed || asked == believed && asked != price):
+		v.others = kept
+		return claimPaysOtherPrice
+	case asked != price && (namesNeeds || !isAdd && !paidBefore):
+		v.doubtful = true
+	}
+	return claimGranted
+}
+
+// keptAtOtherPrices returns the unpaid bookings that the live attempt was handed in place of dearer or cheaper ones, and that a
+// payment may be for. believed is what it had asked for them, or 0 if the book does not say.
+func (t rulebook) keptAtOtherPrices(r *v1.ClaimRequest, v *claimVerdict) (kept []*claim, believed int64) {
+	s := v.step
+	isPaid := func(booking *claim) bool {
+		paysForIt := func(part *claim) bool {
+			isOwn := part.stepName == s.name && part.purpose() != purposeHold && !part.givesBack() // Another's add may only have named all rooms.
+			return (isOwn || part.purpose() == purposeCharge) && !part.failed() && t.wasFirstFor(part, booking)
+		}
+		return slices.ContainsFunc(t.dependentsOfChain(booking), func(at offset) bool {
+			c := t.claimAt(at)
+			return c.state == committed && t.isPayment(c) && (v.leaving() == nil || v.base.at != at) && slices.ContainsFunc(t.partsOf(c), paysForIt)
+		})
+	}
 	for _, b := range s.book.all() {
 		mayBeKept := b.reachedBy == s.began && !b.refused && b.base == 0 && b.place > b.part && b.topic.kind != topicOf(&v.slot).kind
 		if !mayBeKept || len(r.Needs) > 0 && !slices.ContainsFunc(v.needs, func(c *claim) bool { return t.graph.original(c.at) == t.graph.original(b.part) }) {
@@ -45,23 +78,21 @@ func (t rulebook) ruleOnKeptBookings(asked int64, r *v1.ClaimRequest, v *claimVe
 		}
 		n, booking := t.noteOf(b), t.claimAt(b.part)
 		samePrice := n.AskedAmount != nil && *n.AskedAmount == booking.amount
-		if wasKept(n) && !samePrice && booking.amount != 0 && t.isBooking(booking) && t.heir(booking).state == committed && !hasClaim(kept, booking) {
-			kept, price, believed = append(kept, booking), plus(price, booking.amount), plus(believed, n.GetAskedAmount())
+		if wasKept(n) && !samePrice && booking.amount != 0 && booking.state == committed && t.isBooking(booking) && !hasClaim(kept, booking) && !isPaid(booking) {
+			kept, believed = append(kept, booking), plus(believed, n.GetAskedAmount())
 		}
 	}
-	if len(kept) == 0 {
-		return claimGranted
+	return kept, believed
+}
+
+// otherWorkOf reports whether a step has a booking of just some amount besides those that it has kept, and whether it has paid.
+func (t rulebook) otherWorkOf(s *step, amount int64, kept []*claim) (hasBooking, hasPaid bool) {
+	for i := max(len(s.claims)-callsSearched, 0); i < len(s.claims); i++ {
+		if c := t.claimOf(&s.claims[i]); c.state == committed && !hasClaim(kept, c) {
+			hasBooking, hasPaid = hasBooking || t.isBooking(c) && c.amount == amount, hasPaid || t.isPayment(c) && !t.onlyHeld(c) && c.at > s.began
+		}
 	}
-	total := t.priceOfBookingsPaid(r, v)
-	switch {
-	case asked == total || asked == price:
-	case believed != 0 && (asked == believed || asked == total-price+believed):
-		v.others = kept
-		return claimPaysOtherPrice
-	default:
-		v.doubtful = true
-	}
-	return claimGranted
+	return hasBooking, hasPaid
 }
 
 // ruleOnDifference is for a step that moves Ann from a room of 300 to one of 450. Before it adds the 150, another step charges
@@ -69,7 +100,7 @@ func (t rulebook) ruleOnKeptBookings(asked int64, r *v1.ClaimRequest, v *claimVe
 func (t rulebook) ruleOnDifference(asked int64, v *claimVerdict) claimRuling {
 	s, sale := v.step, v.base
 	difference, changed := t.paidMeanwhile(s, sale)
-	if twin := t.paidByChanger(s, sale); twin != nil {
+	if twin := cmp.Or(t.paidByChanger(s, sale), t.mendedMeanwhile(asked, v)); twin != nil {
 		difference, changed = twin.stated.asked, true
 	}
 	if difference == 0 || plus(v.atGrant.totals().paid, t.refundedOf(sale)) == totalOf(t.standingNeeds(sale)) {
@@ -105,6 +136,51 @@ func (t rulebook) paidByChanger(s *step, sale *claim) *claim {
 		}
 		if slices.ContainsFunc(s.linked(linkRelies), isItsChange) || slices.ContainsFunc(s.linked(linkRival), isItsChange) {
 			return part
+		}
+	}
+	return nil
+}
+
+// mendedMeanwhile is for two steps that each find a sale short of 150. It returns another step's add or capture of the very amount
+// that is asked, if that has made the sale fit since this step began, and the step has booked nothing that is still to be paid.
+func (t rulebook) mendedMeanwhile(asked int64, v *claimVerdict) *claim {
+	s, sale := v.step, v.base
+	if sale.ends.has(endsOfBasis) || plus(sale.totals().paid, t.refundedOf(sale)) < totalOf(t.standingNeeds(sale)) {
+		return nil
+	}
+	for part := sale; part.at > s.order() && part.stepName != s.name && requests.IsFollowUp(part.purpose()); part = t.baseOf(part) {
+		if part.failed() || part.givesBack() || part.stated.asked != asked {
+			continue
+		}
+		wasUnfounded := t.graph.at(t.graph.amendedBy(part.at)).unfoundedAt != 0 || t.graph.basisOf(part.at).since != part.at
+		tookThemOn := len(v.needs) > 0 && !slices.ContainsFunc(v.needs, func(c *claim) bool { return !t.wasFirstFor(part, c) })
+		if (wasUnfounded || tookThemOn) && !t.hasUnneededBooking(s) {
+			return part
+		}
+	}
+	return nil
+}
+
+// hasUnneededBooking reports whether a step has made a priced booking that no payment needs. Its add may be for that.
+func (t rulebook) hasUnneededBooking(s *step) bool {
+	return slices.ContainsFunc(s.claims[max(len(s.claims)-callsSearched, 0):], func(e stepClaim) bool {
+		c := t.claimOf(&e)
+		return c.amount != 0 && t.isBooking(c) && t.unaccompanied(c) && t.graph.at(c.at).predecessor() == 0
+	})
+}
+
+// paidBackSince returns a later step's add below 0, if the step's own add is for no booking of its own. That step may have called
+// the trip off, and the later request wins.
+func (t rulebook) paidBackSince(v *claimVerdict) *claim {
+	s := v.step
+	if v.stated.purpose != purposeAdd || len(v.needs) > 0 || len(t.cancellationsOf(s)) > 0 || len(s.linked(linkRival)) > 0 {
+		return nil
+	}
+	for part := v.base; part.at > s.order() && requests.IsFollowUp(part.purpose()); part = t.baseOf(part) {
+		if part.purpose() == purposeAdd && part.stated.asked < 0 && !part.failed() && t.mustFindStep(part.stepName).order() > s.order() {
+			if !slices.ContainsFunc(s.claims[max(len(s.claims)-callsSearched, 0):], func(e stepClaim) bool { return t.isBooking(t.claimOf(&e)) }) {
+				return part
+			}
 		}
 	}
 	return nil
