@@ -3,19 +3,22 @@ package chores
 import "time"
 
 // Calls that hang, or stand in a provider's queue, report no failure and so begin no outage. But each keeps an attempt in
-// memory, and a node that is short of that refuses all new tasks. So when memory gets tight, the providers whose waiting
-// calls hold it are paused as in an outage. While there is memory, any number of calls may take any time.
+// memory, and a node that is short of that refuses all new tasks. So if their failing would make memory tight, the providers
+// with those calls are paused as in an outage. While there is memory, any number of calls may take any time.
 const (
 	// A call that has been under way for this long is part of its provider's pile. So is a claim in doubt.
 	piledAfter = 5 * time.Second
 	// No smaller pile is paused. Nor is any, unless there is one piled call for every attemptsPerPiled of the partition's live attempts.
 	leastPile, attemptsPerPiled = 128, 4
 
+	// A call that fails takes this much more on each of its nodes: its doubt, its chore, and the request that waits for that.
+	failureBytes = 6 << 10
+
 	weighPilesEvery = 500 * time.Millisecond
 )
 
-// WeighPiles takes whether one of the partition's nodes is getting short of memory, and the partition's live attempts.
-func (t *Tracker) WeighPiles(now time.Duration, memoryIsTight bool, attempts int) {
+// WeighPiles takes the bytes that the partition may still use before memory is tight, and its live attempts.
+func (t *Tracker) WeighPiles(now time.Duration, spareBytes, attempts int) {
 	if now < t.weighPilesAt {
 		return
 	}
@@ -23,13 +26,22 @@ func (t *Tracker) WeighPiles(now time.Duration, memoryIsTight bool, attempts int
 	for _, l := range t.piled {
 		l.piled = false
 	}
-	if t.piled = nil; !memoryIsTight {
+	t.piled = nil
+	inFlight := 0
+	for _, l := range t.linkOrder {
+		inFlight += len(l.calls.startOf)
+	}
+	if inFlight*failureBytes < spareBytes { // Mostly so, which saves a look at each call.
 		return
 	}
-	piles, total, largest := make([]int, len(t.linkOrder)), 0, 0
+	piles, waiting, total, largest := make([]int, len(t.linkOrder)), 0, 0, 0
 	for i, l := range t.linkOrder {
-		piles[i] = l.calls.tasksWaitingSince(now-piledAfter) + l.checks.Len()
-		total, largest = total+piles[i], max(largest, piles[i])
+		tasks := l.calls.tasksWaitingSince(now - piledAfter)
+		piles[i] = tasks + l.checks.Len()
+		waiting, total, largest = waiting+tasks, total+piles[i], max(largest, piles[i])
+	}
+	if waiting*failureBytes < spareBytes {
+		return
 	}
 	for i, l := range t.linkOrder {
 		if piles[i] >= max(leastPile, largest/2) && total*attemptsPerPiled >= attempts {
@@ -41,7 +53,8 @@ func (t *Tracker) WeighPiles(now time.Duration, memoryIsTight bool, attempts int
 func (t *Tracker) pauseForPile(now time.Duration, l *link) {
 	l.piled, t.piled = true, append(t.piled, l)
 	if l.outage == nil {
-		o := t.beginOutage(now, l, min(time.Duration(l.calls.usual.mean()*float64(time.Second)), piledAfter))
+		// No call counts as slow at first. Its provider may always take that long, and the pile bounds its calls anyway.
+		o := t.beginOutage(now, l, longestPause)
 		o.began -= allHeldFor // Each claim that is held is one more attempt in memory.
 		o.credit = mostCredit // If its new calls are prompt, they go on as before.
 	}

@@ -10,14 +10,14 @@ import (
 	"intentledger/internal/server/ledger"
 )
 
-// offer makes a call in every millisecond. Memory is tight from tightAt calls in flight on, each of which has an attempt.
-func (c *callers) offer(d, lasts time.Duration, tightAt int) (granted, mostInFlight int) {
+// offer makes a call in every millisecond. Each call in flight has an attempt, and takes 2 KiB of so many bytes.
+func (c *callers) offer(d, lasts time.Duration, bytes int) (granted, mostInFlight int) {
 	before, inFlight := c.calls, 0
 	for _, views := range c.ends {
 		inFlight += len(views)
 	}
 	c.run(d, func() {
-		c.tracker.WeighPiles(c.now, inFlight >= tightAt, inFlight)
+		c.tracker.WeighPiles(c.now, max(bytes-inFlight<<11, 0), inFlight)
 		if c.call(lasts, committed, false).Ms == 0 {
 			inFlight++
 		}
@@ -27,11 +27,11 @@ func (c *callers) offer(d, lasts time.Duration, tightAt int) (granted, mostInFli
 	return c.calls - before, mostInFlight
 }
 
-func TestCallsThatPileUpArePausedOnceMemoryIsTight(t *testing.T) {
+func TestCallsThatPileUpArePausedBeforeTheirFailureWouldFillTheMemory(t *testing.T) {
 	for _, lasts := range []time.Duration{30 * time.Second, time.Hour} {
 		c := newCallers()
-		c.offer(10*time.Second, 200*ms, 8000)
-		if _, most := c.offer(2*time.Minute, lasts, 8000); most > 9500 {
+		c.offer(10*time.Second, 200*ms, 32<<20)
+		if _, most := c.offer(2*time.Minute, lasts, 32<<20); most > 9000 {
 			t.Errorf("%d calls of %v were in flight", most, lasts)
 		}
 		if other := c.tracker.Pause(c.now, chores.Provider{Name: "rail"}); other.Ms > 0 {
@@ -41,14 +41,22 @@ func TestCallsThatPileUpArePausedOnceMemoryIsTight(t *testing.T) {
 }
 
 func TestSlowCallsGoOnWhileThereIsMemory(t *testing.T) {
-	if granted, _ := newCallers().offer(time.Minute, 40*time.Second, 50_000); granted != 60_000 {
+	if granted, _ := newCallers().offer(time.Minute, 40*time.Second, 320<<20); granted != 60_000 {
 		t.Errorf("%d of 60,000 calls were granted", granted)
+	}
+}
+
+func TestSlowCallsKeepTheMemoryThatThereIs(t *testing.T) {
+	c := newCallers()
+	c.offer(3*time.Minute, 40*time.Second, 32<<20)
+	if granted, _ := c.offer(80*time.Second, 40*time.Second, 32<<20); granted < 2*3500 {
+		t.Errorf("%d calls were granted in the time of two, and there is memory for 4,000 at once", granted)
 	}
 }
 
 func TestPromptCallsGoOnBesideAPile(t *testing.T) {
 	c := newCallers()
-	c.offer(10*time.Second, 20*ms, 1000)
+	c.offer(10*time.Second, 20*ms, 32<<20)
 	c.run(time.Second, func() { c.call(10*ms, inDoubt, false) }) // Their workers have died.
 	if granted, _ := c.offer(10*time.Second, 20*ms, 0); granted != 10_000 {
 		t.Errorf("%d of 10,000 calls were granted", granted)
@@ -61,7 +69,7 @@ func TestOneWideStepIsNoPile(t *testing.T) {
 		view := ledger.ClaimView{Token: fmt.Sprint("mail-", i), Provider: airline.Name, State: v1.ClaimState_CLAIM_STATE_CLAIMED}
 		c.tracker.Moved(0, 0, ledger.Key{Name: "mailing"}, view)
 	}
-	if c.tracker.WeighPiles(time.Minute, true, 1); c.inOutage() {
+	if c.tracker.WeighPiles(time.Minute, 0, 1); c.inOutage() {
 		t.Error("its provider is paused")
 	}
 }

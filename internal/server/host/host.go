@@ -37,26 +37,26 @@ const (
 
 // Config describes a node's process.
 type Config struct {
-	Dir                      string
-	Name, Site, Rack         string
-	Addr                     string // advertised to clients
-	PeerListen               string
-	PeerAddr                 string            // advertised to other nodes
-	Join                     []string          // peer addresses
-	RepairAfter              time.Duration     // 0 for the default
-	ScrubEvery, EraseWithin  time.Duration     // 0 for the defaults
-	Restored                 bool              // the data folder was put back from a copy
-	WitnessDir               string            // as in storage.Options
-	DiskReserve              int64             // bytes; 0 for the default
-	StoreCacheBytes          int64             // 0 for the default
-	CacheFilled              func(bytes int64) // as in storage.Options
-	IdleBytes                int               // for tasks with no work under way; 0 for the default
-	AfterSurgeBytes          int               // for more of those, just after many were busy; 0 for the default
-	MemoryTight, MemoryShort func() bool       // called from any goroutine; nil means never
-	GrowthPerS               func() int        // as in node.Config
-	Shards                   int               // 0 for one to every two cores
-	PeerTLS                  func() *tls.Config
-	Log                      *slog.Logger
+	Dir                     string
+	Name, Site, Rack        string
+	Addr                    string // advertised to clients
+	PeerListen              string
+	PeerAddr                string            // advertised to other nodes
+	Join                    []string          // peer addresses
+	RepairAfter             time.Duration     // 0 for the default
+	ScrubEvery, EraseWithin time.Duration     // 0 for the defaults
+	Restored                bool              // the data folder was put back from a copy
+	WitnessDir              string            // as in storage.Options
+	DiskReserve             int64             // bytes; 0 for the default
+	StoreCacheBytes         int64             // 0 for the default
+	CacheFilled             func(bytes int64) // as in storage.Options
+	IdleBytes               int               // for tasks with no work under way; 0 for the default
+	AfterSurgeBytes         int               // for more of those, just after many were busy; 0 for the default
+	MemoryShort             func() bool       // called from any goroutine; nil means never
+	GrowthPerS, SpareMemory func() int        // as in node.Config
+	Shards                  int               // 0 for one to every two cores
+	PeerTLS                 func() *tls.Config
+	Log                     *slog.Logger
 }
 
 // Host is a running node. Its methods may be called from any goroutine.

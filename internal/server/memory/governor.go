@@ -47,7 +47,7 @@ type Governor struct {
 	log    *slog.Logger
 	pacer  pacer
 	trend  trend
-	tight  atomic.Bool
+	spare  atomic.Int64
 	short  atomic.Bool
 	growth atomic.Int64
 	cached atomic.Int64
@@ -58,6 +58,7 @@ type Governor struct {
 func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
 	b = b.on(leastOf(memlimit.FromSystem))
 	g := &Governor{budget: b, log: log, trend: trend{survives: 1}}
+	g.spare.Store(g.tightAt())
 	starts := AdviseHugePages(min(b.Heap, mostHugeBytes))
 	// The runtime does not count what is touched, so near its limit that could take the process past it.
 	starts = starts[:min(len(starts), int(b.LargestHeap/pieceBytes))]
@@ -72,8 +73,9 @@ func Govern(ctx context.Context, b Budget, log *slog.Logger) *Governor {
 // Short reports whether the node should take no new work. Any goroutine may call it.
 func (g *Governor) Short() bool { return g.short.Load() }
 
-// Tight reports whether whoever holds much of the memory should get no more. Any goroutine may call it.
-func (g *Governor) Tight() bool { return g.tight.Load() }
+// Spare is how many more bytes may be live before memory is tight, or 0 if it is. Whoever holds much of it should then
+// get no more. Any goroutine may call it.
+func (g *Governor) Spare() int { return int(g.spare.Load()) }
 
 // GrowthPerS is how many bytes live tasks may gain in a second. It is 0, for any number, unless memory is
 // short. Any goroutine may call it.
@@ -119,7 +121,7 @@ func (g *Governor) follow(ctx context.Context) {
 func (g *Governor) mayHaveFilled(collected, now heap) bool {
 	grown := g.trend.grown(collected, now)
 	next := g.shortAt()
-	if !g.Tight() {
+	if g.Spare() > 0 {
 		next = g.tightAt()
 	}
 	return grown >= g.budget.Heap*leastLookedFor/100 && int64(collected.live+collected.stacks)+grown >= next
@@ -132,7 +134,7 @@ func (g *Governor) shortAt() int64 {
 func (g *Governor) tightAt() int64 { return g.shortAt() * tightAbove / 100 }
 
 func (g *Governor) judge(inUse uint64) {
-	g.tight.Store(int64(inUse) >= g.tightAt())
+	g.spare.Store(max(g.tightAt()-int64(inUse), 0))
 	shortAt := g.shortAt()
 	room := g.budget.Heap*fullAt/100 - int64(inUse)
 	g.growth.Store(max(room/int64(fillWithin/time.Second), leastGrowthPerS))

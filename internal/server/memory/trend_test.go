@@ -8,9 +8,10 @@ import (
 
 func TestOnlyAGrowingHeapIsCollectedWhereItWouldBeTightOrShort(t *testing.T) {
 	g := &Governor{budget: Divide(1<<30, 2)}
+	g.spare.Store(1)
 	wantCollectionAt(t, g, g.tightAt())
 	g.trend = trend{}
-	g.tight.Store(true)
+	g.spare.Store(0)
 	wantCollectionAt(t, g, g.shortAt())
 }
 

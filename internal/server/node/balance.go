@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"time"
 
 	"intentledger/internal/server/balance"
@@ -25,7 +26,7 @@ func (n *control) health() peers.Health {
 	health := peers.Health{
 		Load: n.load, WriteTime: n.writeTime, Stalled: n.delays.Stalled(n.Clock().Uptime), HeldUp: n.judge.HeldUp(),
 		MemoryShort: n.config.MemoryShort != nil && n.config.MemoryShort(),
-		MemoryTight: n.config.MemoryTight != nil && n.config.MemoryTight(),
+		MemoryTight: n.spareMemory() == 0,
 		Room:        n.room,
 		DiskStalled: n.diskWatch.Stalled(n.Disk().Disk, n.now) || n.now < n.makesRoomUntil,
 		Strained:    n.anyReport(func(r shard.Report) bool { return r.Strained }),
@@ -34,6 +35,13 @@ func (n *control) health() peers.Health {
 		health.GrowthPerS = n.config.GrowthPerS()
 	}
 	return health
+}
+
+func (n *control) spareMemory() int {
+	if n.config.SpareMemory == nil {
+		return math.MaxInt
+	}
+	return n.config.SpareMemory()
 }
 
 // tickWriteTimes lets the node and its neighbours find out in time that all their disks are slow at once.

@@ -119,6 +119,7 @@ func (n *control) publishCondition() {
 		ReturnGap:     n.judge.ReturnGap(n.now, n.preferred),
 		Sick:          n.judge.Sick(),
 		MakesRoom:     n.now < n.makesRoomUntil,
+		SpareMemory:   n.spareMemory(),
 		Dismissals:    n.dismissals,
 		Line:          n.lines.News(n.now),
 		Backlogged:    n.backlogs.Any(n.now),

@@ -96,8 +96,8 @@ type Config struct {
 	// live tasks may then gain in a second, or 0 for any number. Nil means that memory is plentiful.
 	MemoryShort func() bool
 	GrowthPerS  func() int
-	// MemoryTight reports whether memory is on its way to being short. It may be nil too.
-	MemoryTight func() bool
+	// SpareMemory is how many more bytes may be live before memory is tight, on its way to being short. It may be nil too.
+	SpareMemory func() int
 	// Space is what the disk has left. Nil means that it is ample.
 	Space func() room.Space
 	// SetErasing is told whether a replica waits to be erased. It may be nil.

@@ -159,7 +159,7 @@ func (l *leadership) poll(q *call.Request, asked *v1.PollChoresRequest) {
 func (l *leadership) tickChores(now time.Duration) {
 	l.readBackAtTick = l.tasks.ReadBack()
 	if l.replay == nil { // The tracker takes all claims until its first Flush for those of an earlier leader.
-		l.tracker.WeighPiles(now, l.replica.Writes().MemoryTight, l.leases.Live())
+		l.tracker.WeighPiles(now, l.replica.Writes().SpareMemory, l.leases.Live())
 		for _, note := range l.tracker.Notes(now) {
 			l.propose(call.For(note))
 		}

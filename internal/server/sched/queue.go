@@ -43,8 +43,8 @@ type Queue struct {
 	window
 	// MemoryShort and AwaitsRebuild each have every new task shed.
 	MemoryShort, AwaitsRebuild bool
-	// MemoryTight comes before MemoryShort, and sheds nothing here.
-	MemoryTight bool
+	// SpareMemory is the group's part of what may still be used before memory is tight. It sheds nothing here.
+	SpareMemory int
 	// Room is that of the disks which the group needs, and FullNode names a node that has no more.
 	Room     room.Level
 	FullNode string

@@ -27,7 +27,7 @@ func (s *Shard) limitGrowth() {
 		short, groupsGrowth := s.memoryFor(members)
 		r.Writes().MemoryShort, r.Writes().GrowsFreely = short && r.Serving(), groupsGrowth == 0
 		r.Writes().Room, r.Writes().FullNode = s.roomFor(r, members)
-		r.Writes().MemoryTight = short || slices.ContainsFunc(members, func(id uint64) bool { return s.healthOf(id).MemoryTight })
+		r.Writes().SpareMemory = s.spareMemoryFor(members)
 		r.Writes().AwaitsRebuild = r.OutpacesRebuild()
 		growthPerS = slower(growthPerS, groupsGrowth)
 		if short {
@@ -93,6 +93,16 @@ func (s *Shard) memoryFor(members []uint64) (short bool, growthPerS int) {
 		short, growthPerS = short || health.MemoryShort, slower(growthPerS, health.GrowthPerS)
 	}
 	return short, growthPerS
+}
+
+// spareMemoryFor divides this node's among its replicas. It is 0 if memory is tight at any of a group's members.
+func (s *Shard) spareMemoryFor(members []uint64) int {
+	for _, id := range members {
+		if health := s.healthOf(id); health.MemoryTight || health.MemoryShort {
+			return 0
+		}
+	}
+	return s.Node.Condition().SpareMemory / (s.partitionShards() * len(s.replicas))
 }
 
 // roomFor returns the level of the disks that a group which is led here needs. If that is short, it names one.

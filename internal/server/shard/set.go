@@ -53,13 +53,14 @@ type Node interface {
 // Condition is what the control loop has last found out about its own node.
 type Condition struct {
 	peers.Health
-	Resting    bool          // It wants no leaderships.
-	ReturnGap  time.Duration // between two that it asks back
-	Sick       bool
-	Dismissals int // how often it has sent its clients away
-	Line       leases.LineNews
-	MakesRoom  bool // Its disk was full, and what is free now is for erasing the replicas that have moved away.
-	Backlogged bool // As in leases.Backlogs.
+	Resting     bool          // It wants no leaderships.
+	ReturnGap   time.Duration // between two that it asks back
+	Sick        bool
+	Dismissals  int // how often it has sent its clients away
+	Line        leases.LineNews
+	MakesRoom   bool // Its disk was full, and what is free now is for erasing the replicas that have moved away.
+	SpareMemory int  // Bytes, before its memory is tight.
+	Backlogged  bool // As in leases.Backlogs.
 	// DistrustsKeys is as in partition.Host.
 	DistrustsKeys bool
 }
