@@ -1,83 +1,70 @@
-# Calls that were never sent, in Go, TypeScript and the proxy
+# Calls that never left
 
 ## The problem
 
-A tool that refused before sending was put in doubt, and an idempotent provider's check then made the refused charge. An SDK
-can tell that nothing was sent if the tool never read its token. Go's `Grant.Token` was a field, and TypeScript's
-`call(args, { token })` reads before the tool's first line, so neither could see the read. With the seal taken out of the
-Go SDK again, three of the seven `unsent` scenarios fail.
+Under `assume_done`, the end of an attempt took each of its grants for a call. A client had to undo that afterwards, with a decline, and gave up just when the ledger was away. Model testers lost mails in five ways on 0.9.0:
 
-## Seeing the read
-
-I reasoned through these and built only the chosen ones.
-
-| Language | Option | Verdict |
-| --- | --- | --- |
-| Go | Keep the field, empty at idempotent providers | Old code would send calls with no key. |
-| Go | `Token() string`, which panics once sealed | A goroutine that outlives its `Call` would kill the process. And `fmt.Sprint(g.Token)` still compiles, giving every call one key. |
-| Go | `ReadToken() (string, error)` | Chosen. Every old use is a compile error. It costs three lines a tool. |
-| TypeScript | Make `token` a function | Plain JavaScript would send its source text as every call's key. |
-| TypeScript | Add `readToken()`; `token` throws everywhere | Breaks programs that gain nothing. At a fencing provider a hidden read only costs a check. |
-| TypeScript | Add `readToken()`; `token` throws at idempotent providers | Chosen. The first call fails, is declined, and names the fix. |
-
-Declining when the tool returns was not enough. A tool that waits for approval and ignores its context outlasts the lease, and
-the check charges. So both SDKs seal and decline once the call's context ends.
-
-## A worker that dies while its tool waits
-
-The first row below has since replaced the timers: see [P1](bugs/P1-check-sends-a-call-after-a-deadline.md). This section and "Cost" are from before that.
-
-Only the ledger outlives it, so a token that stays unread is marked there, and a later read is a write.
-
-| Option | Verdict |
+| Fault | Mails that were reported, and never sent |
 | --- | --- |
-| Claim as unread, and write every read | No window at all, but a fourth write for every effect. Not built. |
-| Go: a timer for each call | Not built. The `context.AfterFunc` that it would have joined already cost 5 allocations a step. |
-| Go: one list for the client, swept every 20 ms while it is not empty | Chosen. It also replaced that `AfterFunc`, so a prompt call costs one append. The window is 20 to 40 ms. |
-| TypeScript: block in `readToken()` with `Atomics.wait` | Keeps it synchronous, but an outage would freeze the whole process for a lease. Not built. |
-| TypeScript: return a promise | In plain JavaScript a forgotten `await` gives every call the key `[object Promise]`. |
-| TypeScript: return a thenable that reads when awaited, and throws when made text | Chosen. The mistake is declined, and names the fix. |
+| No majority for 26 s, behind the gateway ([XF1](bugs/XF1-an-unsent-mail-is-assumed-after-an-outage.md), [XG4](bugs/XG4-an-outage-loses-refused-mails.md)) | 17 of 60 |
+| A worker paused for 10 s ([XK1](bugs/XK1-a-paused-worker-takes-its-unsent-mail-for-done.md)) | 131 in 24 pauses |
+| A TypeScript worker's shutdown ([XK2](bugs/XK2-a-shutdown-takes-an-unsent-mail-for-done.md)) | 32 in 12 shutdowns |
+| A decline in an outage of 45 s ([XK3](bugs/XK3-a-declined-mail-is-assumed-after-an-outage.md)) | Each |
+| A tool whose body never ran ([XK8](bugs/XK8-a-tool-that-never-ran-is-assumed.md)) | Each |
 
-TypeScript marks nothing at a provider that it knows to be fencing. That check makes no call, and `grant.token` could not wait for the write.
+The rule now is that an owner's order may settle whether a call arrived, and never whether it left.
 
-I broke the Go SDK in five ways, to see that the scenarios can fail. No mark of unread failed two, no mark of read two, ignoring the
-cluster's age one, never reporting a stamp in the future one, and claims that were neither strict nor stamped five.
+## Recording the start
 
-## Knowing the provider's kind
+Only the second and the last of these were built.
 
-At a lookup provider a call may go without its token, so declining every unread claim would book twice. Go's ready checks
-reach the SDK as plain functions. Making `Provider.Check` an interface would have broken every hand-written check, and a flag
-alone is not a safe default. The SDK therefore recognizes the two ready checks by their code pointer, in one tested package, and
-`NeedsToken` covers the rest. TypeScript uses a `WeakMap`. `SetProvider` passes the answer to the ledger, which returns it with each grant.
+| Option | Result |
+| --- | --- |
+| Withdraw an unanswered claim for longer, by its id | No extra write. But a worker that dies withdraws nothing, and a retry at another gateway comes first. |
+| Void every claim with no Mark | A trial of 29 lines cured XF1, XK1 and XK2. Four of the ledger's tests then sent twice, since their callers never mark. |
+| Give such providers `needs_token` | A tool that fails without reading its token would be sent again. |
+| A new flag for the promise to mark | All 64 bits of a claim's flags are taken, and a leader of 0.9.0 would ignore it. |
+| **The claim promises, and its grant starts unread** | Chosen. That flag is stored with the grant, and 0.9.0 already voids it. So it needs no new level, and holds under either leader during a roll. |
 
-The same recognition decides what a check is shown of a wrong clock. A ready one gets the true stamp and the age. One written by hand may
-compare the stamp with its own clock, so it gets an earlier stamp. Doing that for all would have been simpler, but a lookup that searches
-around the stamp would then miss, and free a slot.
+The Mark says `read` and not `started`, because a leader of 0.9.0 clears the flag only for `read`.
 
-## Sending once
+It applies at providers with no late-call bound too, which are the unchecked ones and some with a check. The ledger cannot tell those apart, and at both an unsent call could wait for a person.
 
-`TestALostReplyIsNotSentAgain` shows net/http sending a keyed POST twice. Clearing `GetBody` stops that for a request with a
-body. One without a body can always be replayed, on a reused connection or over HTTP/2, so it gets a new HTTP/1.1 connection. The
-price is that a request which meets a connection just as the server closes it is now a doubt, where net/http would have resent it.
+A client of 0.9.0 makes no promise. Its grants at such a provider now say `searched`, so its SDKs mark anyway. Its gateway and proxy do not, and their silent deaths go to a person.
 
-With one send, the proxy takes a refused connection, a 429, a 401 and a 404 for its session as proof that no tool ran. A 502 is
-not. Nor is a question to the user that carries state, since the tool may have acted before it asked. I expected the decline to be
-all that a 401 needed, but the MCP library ends the session on it, and the proxy exited before the agent heard the answer. It now
-answers first.
+## A Mark that goes unanswered
 
-Refusing `"code": -32602` in a configuration would have stopped files that are mostly right. The proxy reads the message instead,
-and a message that it does not know is left to the check.
+It may still commit. So the client declines in the background until the ledger answers, and holds the task's next Begin and the Release back. A new leader starts each lease anew, so the decline usually comes first.
+If it does not, an assumed claim is taken back and listed. One that waits for a person is voided, but only once a worker has said that there is no check, since a check could be repeating the call.
 
-## Cost
+## Errors
 
-`BenchmarkStep/stream/2048`, with the client on 2 cores of a shared machine at a load of 20 to 35, in 8 runs of each build in
-mirrored order. "Before" has the seal, but no marks, stamps or strict claims.
+A pause, a `KeyError` or the SDK's own error says nothing of a send, in either direction. Declining would mail twice if the tool had sent first, so these go to a person. That holds for a returned generator too: the function that made it has run.
+A cancelled tool is assumed, like one that timed out. Otherwise each shutdown would leave work for a person.
 
-| Provider | Build | Client CPU for a write: median, range | Allocations a step |
-| --- | --- | --- | --: |
-| Does not need the token | Before | 13.8 µs, 12.4 to 15.3 | 58 |
-| | After | 14.1 µs, 12.2 to 14.9 | 58 |
-| Needs it, and the call reads it | Before | 14.6 µs, 13.3 to 16.5 | 63 |
-| | After | 14.4 µs, 12.2 to 16.0 | 58 |
+## The cost
 
-The seal itself had been measured in the same way: 11.8 µs without it and 11.9 µs with it, in 16 runs of each.
+COST
+
+## Ending a large attempt
+
+[XL2](bugs/XL2-one-expiry-stops-a-partition-for-good.md): the end of an attempt moved all its calls in one entry.
+
+| Option | Result |
+| --- | --- |
+| End the attempt, and move its claims in upkeep | A CLAIMED claim would have no live attempt. The checked core, the gate and stored summaries all rely on that. Not built. |
+| Put all in doubt at once, and assume later | Still 49 MB for 50,000 calls, by XL2's figures. Not built. |
+| **Move 2,048 calls in each entry, and end the attempt with the last** | Chosen. Each move is one that a live attempt's claim could already make, so no new fact is stored. The leader judges the same command again. |
+
+Until the last piece the attempt is live, so nothing is granted that could not have been granted before its end.
+
+## Wrong guesses
+
+- **A late decline was at first recorded on every claim in doubt.** The property test objected that a fenced attempt had changed its task. It now counts only where no search could free the claim.
+- **One conformance scenario stopped testing its subject.** It froze a worker before its call, to test the look at the lease, and the new Mark refused that call first. It now uses a fencing provider.
+
+## What is left
+
+- A worker that dies between its Mark and its send loses that mail. No record can close that gap.
+- If the leader changes between two pieces, and the worker is alive after all, its attempt goes on with some calls in doubt. At a lookup provider, one that it sends after the bound becomes a stray.
+- A fenced tool at a lookup provider may read its token long after the bound. A search between that Mark and its send frees the slot, and the call becomes a stray. This was read, and not run.

@@ -6,6 +6,7 @@ import json
 
 import contests
 import doctor
+import mails
 import promises
 import sales
 from record import Task, load
@@ -19,6 +20,7 @@ LEAST = {
     "claims that fell in doubt": 0.2,
     "zombie commits tried": 0.02,
     "requests begun with no majority": 0.1,
+    "assumed calls": 0.1,
     "sales whose money is exact": 0.5,
     **{f"grants to {sdk}": 1 for sdk in SDKS},
     **{f"cancellations by {sdk}": 0.02 for sdk in SDKS},
@@ -37,7 +39,8 @@ def judge(name, events, run, counts):
     counts.update(f"grants to {sdk_of(e)}" for e in events["grant"])
     counts.update(f"cancellations by {sdk_of(e)}" for e in events["cancel_chore"])
     counts.update(f"settled by a person at {e['p']}" for e in events["person"])
-    for check in promises.CHECKS + (sales if task.settings.get("sale") else contests).CHECKS:
+    of_bookings = promises.CHECKS_OF_BOOKINGS + (sales if task.settings.get("sale") else contests).CHECKS
+    for check in promises.CHECKS + (mails.CHECKS if task.settings.get("mail") else of_bookings):
         check(task)
     return task.complaints
 

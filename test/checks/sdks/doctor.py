@@ -13,9 +13,9 @@ FORGERIES = []
 EACH = 20
 
 
-def forgery(complaint, sale=False, rare=False):
+def forgery(complaint, sale=False, mail=False, rare=False):
     """A `rare` one needs a case that a run may lack."""
-    return lambda forge: FORGERIES.append((forge, complaint, sale, rare))
+    return lambda forge: FORGERIES.append((forge, complaint, (sale, mail), rare))
 
 
 def require(condition):
@@ -414,15 +414,35 @@ def earlier_change_wins(events, run):
     events["task"][0]["steps"].reverse()
 
 
+@forgery("P2 one person was mailed twice", mail=True)
+def second_mail(events, run):
+    again(events, events["p_act"][0])
+
+
+@forgery("P5 a call that was never sent", mail=True)
+def unsent_mail_is_assumed(events, run):
+    token = next(row[4] for row in last(events)["hist"] if row[1] == "ASSUMED")
+    require([e[1] for e in last(events)["effects"] if e[0] == token] == ["committed"])
+    run["exit"] = []
+    for kind in "grant", "p_act":
+        events[kind] = [e for e in events[kind] if e["token"] != token]
+
+
+@forgery("a mail is missing", mail=True)
+def mail_is_left_out(events, run):
+    require(not last(events)["get"].get("open"))
+    last(events)["effects"].pop()
+
+
 def main(tasks, judge, run):
     """Returns how many forgeries were missed. One that fitted no task counts too, unless it is rare."""
     stored, missed = collections.defaultdict(dict), 0
     for name, events in tasks.items():
         if not last(events)["err"]:
-            stored["sale" in events["task"][0]][name] = pickle.dumps(events)
-    for forge, complaint, sale, rare in FORGERIES:
+            stored["sale" in events["task"][0], "mail" in events["task"][0]][name] = pickle.dumps(events)
+    for forge, complaint, shape, rare in FORGERIES:
         caught = {}
-        for name, sound in stored[sale].items():
+        for name, sound in stored[shape].items():
             events, forged_run, fits = pickle.loads(sound), copy.copy(run), False
             with contextlib.suppress(StopIteration, IndexError):
                 forge(events, forged_run)

@@ -231,17 +231,6 @@ def sdk_errors(task):
             task.complain("an SDK's call never returned", e["id"], e["op"])
 
 
-CHECKS = (
-    tokens,
-    last_word,
-    not_performed,
-    durable,
-    linearizable,
-    epochs,
-    zombies,
-    results,
-    no_guesses,
-    needs_a_majority,
-    history,
-    sdk_errors,
-)
+CHECKS = tokens, not_performed, durable, epochs, needs_a_majority, history, sdk_errors
+# These take each effect to have its provider's word, which an assumed one lacks.
+CHECKS_OF_BOOKINGS = last_word, linearizable, zombies, results, no_guesses

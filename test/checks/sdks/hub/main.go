@@ -1,4 +1,4 @@
-// The hub is the world around the workers: five providers with their own books, a queue that retries steps, an
+// The hub is the world around the workers: seven providers with their own books, a queue that retries steps, an
 // operator, and a recorder with one clock for the whole history. It imports nothing of the product. run.py starts it.
 package main
 
@@ -87,6 +87,7 @@ func main() {
 	out := flag.String("out", "record.jsonl", "the record")
 	rate := flag.Float64("rate", 8, "contested tasks a second")
 	sales := flag.Float64("sales", 2, "sales a second")
+	mails := flag.Float64("mails", 6, "tasks of mails and tickets a second")
 	seed := flag.Int64("seed", 1, "picks the tasks")
 	flag.Parse()
 	recorder.out = bufio.NewWriter(must(os.Create(*out)))
@@ -95,6 +96,7 @@ func main() {
 	go serve(*listen)
 	go makeTasks(*rate, *seed, contestedTask)
 	go makeTasks(*sales, *seed, saleTask)
+	go makeTasks(*mails, *seed, mailTask)
 	go person()
 	for _, node := range nodes {
 		go reader(node)

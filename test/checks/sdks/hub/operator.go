@@ -71,6 +71,9 @@ func setProviders() {
 		if bound > 0 {
 			settings["late_call_bound_ms"] = bound
 		}
+		if name == "mail" {
+			settings["if_unknown"] = "IF_UNKNOWN_ASSUME_DONE"
+		}
 		if _, failure := insist("Ledger/SetProvider", settings, 50); failure != "" {
 			log.Fatal("SetProvider: ", failure)
 		}
@@ -132,7 +135,7 @@ func waiting() (all []M, whole bool) {
 func noCheckDecides(claim M) bool {
 	_, cancelled := calledOff.Load(text(claim, "task"))
 	provider := text(claim, "provider")
-	return provider == "opaque" ||
+	return provider == "opaque" || provider == "mail" || provider == "desk" ||
 		provider == "idem" && claim["searchOnly"] == true && cancelled ||
 		boundsMs[provider] > 0 && claim["tokenUnread"] == true
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// boundsMs are the providers' late-call bounds. The provider "late" often breaks its own.
-var boundsMs = map[string]int{"fence": 0, "idem": 0, "opaque": 0, "look": 20000, "late": 1000}
+// boundsMs are the providers' late-call bounds. The provider "late" often breaks its own. "mail" and "desk" have no check.
+var boundsMs = map[string]int{"fence": 0, "idem": 0, "opaque": 0, "look": 20000, "late": 1000, "mail": 0, "desk": 0}
 
 // line is what a provider has under a token.
 type line struct {
@@ -71,7 +71,11 @@ func call(q M) (int, M) {
 	case x > .99:
 		time.Sleep(between(1, 5))
 	}
-	return mayBeLost(act(q))
+	code, answer := mayBeLost(act(q))
+	if code == 402 {
+		record(M{"k": "p_said_no", "token": q["token"]})
+	}
+	return code, answer
 }
 
 func mayBeLost(code int, answer M) (int, M) {

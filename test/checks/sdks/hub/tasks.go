@@ -59,6 +59,25 @@ func saleTask(dice *rand.Rand, n int) {
 	}()
 }
 
+// mailTask has two steps of plain calls, at a provider that has no check. A mail in doubt is assumed, and a ticket waits for a person.
+func mailTask(dice *rand.Rand, n int) {
+	t, provider := &task{name: fmt.Sprint("M-", n)}, []string{"mail", "mail", "desk"}[dice.Intn(3)]
+	people := map[string][]string{"notice": {"ann"}, "mailing": {"bob", "cat", "dan"}}
+	t.describe = func(step string) M {
+		var calls []M
+		for _, who := range people[step] {
+			calls = append(calls, M{"p": provider, "kind": step, "subject": who, "purpose": "", "how": "refuse", "amount": 0,
+				"req": M{"task": t.name, "step": step, "to": who}})
+		}
+		return M{"form": map[string]string{"notice": "one", "mailing": "run"}[step], "calls": calls}
+	}
+	record(M{"k": "task", "task": t.name, "mail": true, "gate": "task", "people": people})
+	t.add("notice", "mailing")
+	for _, s := range t.steps {
+		s.start()
+	}
+}
+
 var sellers = []string{"fence", "fence", "idem", "idem", "look"}
 
 type sale struct {

@@ -246,6 +246,8 @@ class Try:
             options = dict(provider=c["p"], request=c["req"], purpose=c["purpose"], currency="usd", if_differs=c["how"])
             options |= dict(amount=c.get("amount", il.total), needs=[il.Intent(kind) for kind in c.get("needs", ())])
             options |= dict(key=c.get("key", ""), accounts=c.get("accounts", []), releases_rest="releases" in c)
+            if not c["purpose"]:
+                options = dict(provider=c["p"], request=c["req"], if_differs=c["how"])
             yield il.Intent(c["kind"], c["subject"]), options
 
     async def in_turn(self, attempt):

@@ -110,6 +110,9 @@ type call struct {
 func (t *try) effect(c call) client.Effect {
 	e := client.Effect{Intent: &client.Intent{Kind: c.Kind, Subject: c.Subject}, Provider: c.P, Request: c.Req, Purpose: purposes[c.Purpose],
 		Currency: "usd", IfDiffers: policies[c.How], Amount: c.Amount, Key: c.Key, Accounts: c.Accounts, ReleasesRest: c.Releases, Call: t.tool(c.P)}
+	if c.Purpose == "" {
+		e.Currency = ""
+	}
 	for _, kind := range c.Needs {
 		e.Needs = append(e.Needs, client.NeedIntent(&client.Intent{Kind: kind}))
 	}
