@@ -109,13 +109,14 @@ func (x *call) hearLateFailure(c *claim, said failure) {
 	}
 	f := x.move(c, c.state, causeNoted)
 	f.status.failure = said
+	mayAwaitPerson := c.flags.has(flagNoCheck) || c.flags.has(flagRead) && x.onlyMarksShowUnsent(c.provider)
 	switch {
 	case c.assumed() && c.stands():
 		f.status.flags |= flagContradicted
 		f.cause, f.payload = causeListed, []byte("its caller said late that the call may not have been made")
 	case c.state != inDoubt || c.flags.has(flagPending):
 		return
-	case said == declined && (c.needsToken || !c.flags.has(flagNoCheck) && !(c.flags.has(flagRead) && x.onlyMarksShowUnsent(c.provider))):
+	case said == declined && (c.needsToken || !mayAwaitPerson):
 		return // Its check decides.
 	}
 	if x.record(&f, nil, c); c.state == inDoubt && c.flags.has(flagNoCheck) {
