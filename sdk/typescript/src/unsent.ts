@@ -28,7 +28,9 @@ export class UnheardFails {
     const fails = this.#byTask.get(task) ?? new Map<string, Promise<void>>();
     if (fails.has(token)) return;
     const heard = this.#persist(request).catch((error: unknown) => this.bridge.warn(`intentledger: the ledger never heard how the call under ${token} of task ${JSON.stringify(task)} failed, and may take it for made: ${messageOf(error)}`));
-    const forget = () => void (fails.delete(token), fails.size === 0 && this.#byTask.delete(task));
+    const forget = () => {
+      if (fails.delete(token) && fails.size === 0) this.#byTask.delete(task);
+    };
     this.#byTask.set(task, fails.set(token, heard.finally(forget)));
   }
 
@@ -38,7 +40,8 @@ export class UnheardFails {
 
   /** Until then the end of their attempt could have their calls assumed. */
   async heard(task: string, signal: Signal): Promise<void> {
-    await within(this.retryMs, signal, (limited) => abortable(Promise.all(this.#byTask.get(task)?.values() ?? []), limited)).catch((cause: unknown) => {
+    const fails = [...(this.#byTask.get(task)?.values() ?? [])];
+    await within(this.retryMs, signal, (limited) => abortable(Promise.all(fails), limited)).catch((cause: unknown) => {
       signal.throwIfAborted();
       throw new LedgerError("unavailable", "the ledger has not answered word that an earlier call of the task was not made", { cause });
     });
