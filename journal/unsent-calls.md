@@ -44,7 +44,15 @@ A cancelled tool is assumed, like one that timed out. Otherwise each shutdown wo
 
 ## The cost
 
-COST
+Each such call takes one more write, which its tool waits for. `bench/rate` ran steps of one call at a fencing provider, which takes no Mark, and at one with `assume_done`, in turn, three times each for 2 s.
+Three nodes and the client shared three cores of a busy machine.
+
+| Callers | No Mark | With the Mark |
+| --- | --- | --- |
+| 1, median wait | 1.38, 1.39 and 1.51 ms | 1.95, 2.00 and 1.97 ms |
+| 64, steps a second | 9,779, 7,709 and 8,345 | 6,991, 7,097 and 7,189 |
+
+So a step waits about 0.6 ms longer, and the rate falls by 8 to 29%. Providers with `needs_token`, and lookup providers with a bound, pay nothing new.
 
 ## Ending a large attempt
 
