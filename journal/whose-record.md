@@ -17,12 +17,20 @@ The outside check had missed both, since each of its jobs had a value of its own
 ## What was decided on the way
 
 - **A record that shows nothing but the searched fields is no evidence.** Any hit has those. It is adopted only if the request had no others. This leaves some true hits to a person, but to adopt them would bring XG1 back whenever an answer is lost.
-- **Only like shapes are compared.** A forge is sent `"head": "fix-7"` and shows `"head": {"ref": "fix-7"}`. That says nothing either way. Case, spaces, the order of a list, and the spelling of numbers and times are ignored.
 - **A 409 is a decline on such a route.** With only the rule "never after a 4xx", XG1's second job would have waited for a person, with no fault anywhere. 409 is otherwise in doubt because another copy of the call may be at work, and a route with no `key_lifetime` never sends one.
-- **For a void claim, a record that differs is a miss.** To list every hit would tell a person to undo the other job's booking. One that does not differ is reported, and the worker refuses to cancel it, so the ledger lists it with no new state.
+- **For a void claim, a record that differs, and shows nothing of the request, is a miss.** To list every hit would tell a person to undo the other job's booking. Any other is reported, and the worker refuses to cancel it, so the ledger lists it with no new state.
 - **Over MCP a tool's own error counts as a 4xx**, at a provider with such a check. The protocol cannot say which kind it is.
+
+## The second comparison
+
+The first compared only fields of the same name and shape, and one that agreed was enough. A tester broke it both ways within minutes ([YG3](bugs/YG3-the-first-comparison-of-records-was-too-literal.md)). The second has two separate findings.
+
+- A record *differs* if a like name has another value. A name is its words, so `guest_id`, `guest[id]` and `guest.id` are one. Times, numbers and flags are compared by value.
+- It *shows* the request if it has the task's value. Or else it must have each value that says whom the call is for, and then all the rest or one text. A text counts under any name, and a number only under a like one.
+
+To want every text would be simpler, but a forge that leaves a pull request's body out of its search would then need a person for each lost answer.
 
 ## What is left
 
-Two tasks that send the very same request cannot be told apart after a lost answer. Nor is a late effect listed if the API has rewritten one of its fields, though that needs a `late_call_bound` that was too short.
+This is evidence, and no proof. After a lost answer, two tasks cannot be told apart if their requests differ only in what the record does not show, under a name that is no party's. A token in the record is proof, so a route should carry one where it can.
 The call's own 4xx reaches the check through the ledger, from level 8 on. Below that only the comparison protects.

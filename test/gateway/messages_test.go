@@ -24,7 +24,7 @@ func redirecting(status int, location string) func(http.ResponseWriter, func() o
 func TestARedirectOrARefusalIsNeverAssumed(t *testing.T) {
 	w := newWorld(t, fmt.Sprintf(assumedMail, `, "declined": [{"status": 301}]`))
 	for status, want := range map[int]string{301: "502 refused", 307: "502 refused", 308: "502 refused", 302: "504 unknown", 410: "504 unknown"} {
-		w.onNext(redirecting(status, "/new"))
+		w.onNext(redirecting(status, "/new/send"))
 		got := w.sendTo(w.gateway, "POST /send", `{"to": "ann"}`, "Intentledger-Task", fmt.Sprint(w.name, status))
 		if !strings.HasPrefix(got.text, want) || got.header.Get("Location") != "" {
 			t.Errorf("a %d is answered %s with %v", status, got.text, got.header)
@@ -153,10 +153,12 @@ func TestA307ToAResultIsNoProofThatNothingRan(t *testing.T) {
 			redirecting(307, location)(to, nil)
 		})
 	}
-	actAndRedirect("/thanks")
+	actAndRedirect("/all/tickets")
 	w.expect("POST /tickets", `{"case": 1}`, `200 done`)
-	actAndRedirect("/mails/17")
-	w.expect("POST /send", `{}`, `504 unknown`)
+	for i, location := range []string{"/mails/17", "/thanks", "/send?sent=17"} {
+		actAndRedirect(location)
+		w.expect("POST /send", `{}`, `504 unknown`, "Intentledger-Task", fmt.Sprint(w.name, i))
+	}
 }
 
 func TestMaskingSpoilsNoAnswerAndNoCancel(t *testing.T) {

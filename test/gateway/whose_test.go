@@ -196,10 +196,10 @@ func TestAnOwnRecordIsAdoptedThoughTheAPIRespellsIt(t *testing.T) {
 		row := act()
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		row["guest"], row["at"], row["price"], row["tags"], row["owner"] = "ANN", "2030-05-03T08:00:00Z", "12.50", []string{"new", "b", "a"}, object{"id": 1}
+		row["guest"], row["at"], row["price"], row["tags"], row["venue"] = "ANN", "2030-05-03T08:00:00Z", "12.50", []string{"new", "b", "a"}, object{"id": 1}
 		to.WriteHeader(http.StatusBadGateway)
 	})
-	w.expect("POST /tickets", `{"guest": "ann", "room": "7", "at": "2030-05-03T10:00:00+02:00", "price": 12.5, "tags": ["a", "b"], "owner": "me"}`, `200 done`)
+	w.expect("POST /tickets", `{"guest": "ann", "room": "7", "at": "2030-05-03T10:00:00+02:00", "price": 12.5, "tags": ["a", "b"], "venue": "nearest"}`, `200 done`)
 }
 
 func TestARecheckByAUniqueFieldCancelsNothing(t *testing.T) {

@@ -39,7 +39,7 @@ var harmlessHeaders = []string{
 var idempotencyKey = regexp.MustCompile(`Idempoten|Request-Id`)
 
 // newWithEachTry matches the usual names of headers that say nothing of what a request asks for, or of whose it is.
-var newWithEachTry = regexp.MustCompile(idempotencyKey.String() + `|Retry|Attempt|Invocation|Sdk-Request|Nonce|Timestamp|-Date$|Signature|` +
+var newWithEachTry = regexp.MustCompile(idempotencyKey.String() + `|Retry|Attempt|Invocation|Sdk-Request|Nonce|Timestamp|(Amz|Ms|Goog)-Date|Signature|` +
 	`(?i:trace)|Span|Correlation|Newrelic|Cf-Ray|Amz-Cf-Id|Azure-Ref|(Request|Queue)-Start|(Client|Connecting)-Ip`)
 
 // namesAccount matches the usual names of headers that choose one, besides credentials.

@@ -45,8 +45,8 @@ func (c *call) perform(agent context.Context) *reply {
 			header := make(http.Header, len(c.header)+1)
 			copyHeaders(header, c.header)
 			a := c.send(ctx, c.route.api, c.request, header, c.route.withToken(token)...).heldDuring(agent)
-			if !c.mayLeadToResult(a.header.Get("Location")) {
-				a.moved = rules.Moved(a.status)
+			if why := rules.Moved(a.status); why != nil && c.hasMoved(a.header.Get("Location")) {
+				a.moved = why
 			}
 			return a
 		})

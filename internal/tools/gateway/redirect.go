@@ -26,21 +26,16 @@ func (c *call) leadThroughGateway(r *reply) {
 	}
 }
 
-// mayLeadToResult reports a Location that an API could give after it has acted. Some web frameworks send even those with a 307.
-// A move keeps the last part of the path, as from /v1/bookings to /v2/bookings/. Any other address is left to the route's
-// check. With none, it counts if it looks like a record's, as /bookings/17 does.
-func (c *call) mayLeadToResult(location string) bool {
-	if location == "" {
-		return false
-	}
+// hasMoved reports a Location that is the call's own at another place, as /v2/bookings/ is for /v1/bookings. Any other an API may
+// give after it has acted, and some web frameworks send even that with a 307. A route with a check need not go by appearances.
+func (c *call) hasMoved(location string) bool {
 	asked := below(c.route.api.base, c.request.Path, "")
 	target, err := asked.Parse(location)
-	if err != nil {
-		return true
+	if err != nil || c.route.Check != nil {
+		return false
 	}
-	last := path.Base(target.Path)
-	isBelow := strings.HasPrefix(target.Path, strings.TrimSuffix(asked.Path, "/")+"/")
-	return last != path.Base(asked.Path) && (c.route.Check != nil || isBelow || strings.ContainsAny(last+target.RawQuery, "0123456789"))
+	isElsewhere := target.Scheme != asked.Scheme || target.Host != asked.Host || target.Path != asked.Path
+	return location == "" || isElsewhere && path.Base(target.Path) == path.Base(asked.Path)
 }
 
 // locate reads the Location of the answer to a request for an escaped path. If that is below the API's url, it returns

@@ -84,8 +84,9 @@ func (a Asked) compare(record any, isWrapped bool) (found likeness) {
 			continue
 		}
 		isShown, isOwner := slices.ContainsFunc(shown, asked.isShownBy), asked.isAmong(a.Owners)
+		isNeeded := isOwner || slices.ContainsFunc(asked.name, func(word string) bool { return slices.Contains(partyWords, word) })
 		hasTask = hasTask || isShown && asked.isAmong(a.Task)
-		hasOwners, hasAll = hasOwners && (isShown || !isOwner), hasAll && isShown
+		hasOwners, hasAll = hasOwners && (isShown || !isNeeded), hasAll && isShown
 		hasText = hasText || isShown && (isOwner || !isCommonplace(asked.text))
 	}
 	found.shows = hasTask || hasOwners && (hasAll || hasText)
@@ -108,6 +109,9 @@ func (l leaf) namesakesIn(shown []leaf, isWrapped bool) []leaf {
 		return !slices.Equal(l.name, theirs.name) && !isUnwrapped
 	})
 }
+
+// partyWords are in the names of values that say whom a call is for. A record that lacks one may be another's.
+var partyWords = []string{"id", "email", "phone", "guest", "customer", "client", "user", "owner", "account", "member", "patient", "recipient", "for"}
 
 // vagueWords end the names of unrelated fields, as in guest_id and id.
 var vagueWords = []string{"id", "name", "type", "status", "url"}

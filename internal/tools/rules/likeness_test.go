@@ -24,6 +24,7 @@ func TestWhatARecordShowsOfARequest(t *testing.T) {
 		{`{"people": 2, "metadata[payer]": "bob"}`, `{"people": 2, "metadata": {"payer": "ann"}}`, others},
 		{`{"people": 2, "payerId": 1}`, `{"people": 2, "id": 1}`, silent},
 		{`{"guest": "bob", "kind": "double"}`, `{"for": "ann", "kind": "double"}`, silent},
+		{`{"payer_id": "bob", "kind": "meeting"}`, `{"customer": {"id": "ann"}, "kind": "meeting"}`, silent},
 		{`{"guest": "bob", "order": 4471}`, `{"order_number": "4471"}`, own},
 		{`{"tags": ["a", "b"], "price": 12.5, "draft": 0}`, `{"tags": ["new", "b", "a"], "price": "12.50", "draft": false}`, own},
 		{`{"at": "2027-03-01T10:00+01:00"}`, `{"at": "2027-03-01T09:00:00.000+0000"}`, own},

@@ -87,10 +87,12 @@ def of_the_causes(record: dict) -> Iterator[tuple]:
 def may_have_died_with_its_mark(r: dict, record: dict) -> bool:
     """Whether a request's start may be in the log while its gateway could no longer say that nothing was sent."""
     until = r.get("answered", math.inf)
-    if r["outcome"] not in ("broken", "unknown") or any(a < r["t"] and until < b for a, b in record["outages"]):
+    if any(a < r["t"] and until < b for a, b in record["outages"]):
         return False
-    kills = (e["t"] for e in record["gateway"] if e["port"] == r["port"] and e["signal"] != "SIGSTOP")
-    return any(r["t"] - 1 < t < until + 60 for t in kills)
+    signals = [e for e in record["gateway"] if e["port"] == r["port"]]
+    paused = any(r["t"] < e["t"] < until for e in signals if e["signal"] == "SIGSTOP")
+    killed = any(r["t"] - 1 < e["t"] < until + 60 for e in signals if e["signal"] != "SIGSTOP")
+    return paused or (killed and r["outcome"] in ("broken", "unknown"))
 
 
 def of_the_doubts(record: dict) -> Iterator[tuple]:
@@ -100,10 +102,10 @@ def of_the_doubts(record: dict) -> Iterator[tuple]:
         faults[e["job"], e["route"]].add(e["fault"])
     for r in record["requests"].values():
         requests[r["job"], r["route"]].append(r)
+    made = {(e["job"], e["route"]) for e in record["made"].values()}
     listed = {(job, WITH_NO_CHECK.get(provider)) for job, provider in record["listed"]}
     for slot, tries in requests.items():
-        # A good answer is lost too if the gateway is paused, or the ledger is away.
-        if faults[slot] & {"", *UNCLEAR} or any(may_have_died_with_its_mark(r, record) for r in tries):
+        if slot in made or faults[slot] & set(UNCLEAR) or any(may_have_died_with_its_mark(r, record) for r in tries):
             continue
         if any(r["outcome"] == "assumed" for r in tries):
             yield "assumed, though it never left or was turned away", *slot

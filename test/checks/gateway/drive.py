@@ -50,7 +50,7 @@ def call_tool(connection, verb, name, arguments, headers):
     if text.startswith("Outcome unknown:"):
         return "unknown", 504, dict(error=text)
     if text.startswith("Not done:"):
-        return "refused", 409 if record else 503, dict(error="tool", stands=record, text=text)
+        return "refused", 409 if record or "only assumed" in text else 503, dict(error="tool", stands=record, text=text)
     if result.get("isError"):
         return "declined", 402, dict(error=text)
     if "nobody knows" in text:
