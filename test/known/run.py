@@ -75,7 +75,7 @@ def main() -> None:
         logs.mkdir(parents=True, exist_ok=True)
         subprocess.run(["go", "build", "-o", f"{scratch}/built/", "./cmd/..."], check=True)
         env = os.environ | {"TMPDIR": scratch, "FINDS_CACHE": scratch, "BLACKBOX_BUILT": f"{scratch}/built"}
-        env["PYTHONDONTWRITEBYTECODE"] = "1"
+        env |= {"FINDS_BIN": f"{scratch}/built", "PYTHONDONTWRITEBYTECODE": "1"}
         free: queue.Queue[str] = queue.Queue()
         for ports in port_ranges():
             free.put(ports)
