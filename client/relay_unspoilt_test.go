@@ -96,7 +96,7 @@ func TestARelayServesNewWorkersOfARestoredCluster(t *testing.T) {
 	r := startRelay(t, nodes)
 	old := r.worker(t)
 	servedAt(t, old, "trip")
-	nodes[0].becomeAnother(func(routes *v1.GetRoutesResponse) { routes.Cluster = "restored" })
+	nodes[0].becomeAnother(func(routes *v1.GetRoutesResponse) { routes.Cluster, routes.RestoredFrom = "restored", routes.Cluster })
 	eventually(t, "the old worker is turned away, as it would be by a node", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -139,6 +139,42 @@ func TestARelayFollowsASwitchForEveryKey(t *testing.T) {
 	eventually(t, "a worker with another key is served", func() bool { return serves(t, other) })
 }
 
+// That its own cluster is silent is no sign that the one at its old address has the ledger.
+func TestARelayThatFollowedASwitchGoesToNoStrangerAtItsOldAddress(t *testing.T) {
+	first, standby := fakeCluster(t, whoAmI, "a"), fakeCluster(t, whoAmI, "a")
+	standby[0].routes.Load().Predecessors = []string{first[0].routes.Load().Cluster}
+	r := startRelay(t, first)
+	c := r.worker(t)
+	servedAt(t, c, "trip")
+	first[0].becomeAnother(func(routes *v1.GetRoutesResponse) { routes.MovedTo = &v1.Successor{Addrs: addrsOf(standby)} })
+	eventually(t, "the worker has followed", func() bool { return serves(t, c) })
+
+	standby[0].silent.Store(true)
+	first[0].becomeAnother(func(routes *v1.GetRoutesResponse) { routes.Cluster, routes.MovedTo = "stranger", nil })
+	first[0].sick.Store(false)
+	for range 5 {
+		if serves(t, r.worker(t)) {
+			t.Fatal("the stranger has served a worker")
+		}
+	}
+}
+
+func TestARelayLeavesItsClusterOnlyForARestoreOfIt(t *testing.T) {
+	nodes := fakeCluster(t, whoAmI, "a")
+	r := startRelay(t, nodes)
+	old := r.worker(t)
+	servedAt(t, old, "trip")
+	nodes[0].becomeAnother(func(routes *v1.GetRoutesResponse) { routes.Cluster = "stranger" })
+	eventually(t, "the old worker is turned away", func() bool {
+		_, err := old.GetTask(within(t, time.Second), "trip")
+		return errors.Is(err, client.ErrDenied)
+	})
+	nodes[0].sick.Store(false)
+	if serves(t, r.worker(t)) {
+		t.Error("the stranger has served a worker")
+	}
+}
+
 func TestARelayThatFollowedASwitchFindsARestoreAtItsOwnAddress(t *testing.T) {
 	first, standby := fakeCluster(t, whoAmI, "a"), fakeCluster(t, whoAmI, "a")
 	standby[0].routes.Load().Predecessors = []string{first[0].routes.Load().Cluster}
@@ -149,7 +185,9 @@ func TestARelayThatFollowedASwitchFindsARestoreAtItsOwnAddress(t *testing.T) {
 	eventually(t, "the worker has followed", func() bool { return serves(t, c) })
 
 	standby[0].silent.Store(true)
-	first[0].becomeAnother(func(routes *v1.GetRoutesResponse) { routes.Cluster, routes.MovedTo = "restored", nil })
+	first[0].becomeAnother(func(routes *v1.GetRoutesResponse) {
+		routes.Cluster, routes.RestoredFrom, routes.MovedTo = "restored", standby[0].routes.Load().Cluster, nil
+	})
 	first[0].sick.Store(false)
 	eventually(t, "a new worker is served", func() bool { return serves(t, r.worker(t)) })
 }

@@ -85,11 +85,11 @@ func (u *Uplink) Heed(ctx context.Context, seen Era) error {
 	return nil
 }
 
-// Outlived reports that another cluster answers at the uplink's addresses, and its own no longer does, as after a restore.
-// While both answer, the addresses are wrong, and the uplink goes on refusing everything.
+// Outlived reports that a restore of the uplink's cluster answers, and that cluster no longer does. Its silence alone
+// shows nothing: any other cluster at its addresses would grant its slots again.
 func (u *Uplink) Outlived() bool {
 	c := u.client.cluster
-	return (c.mixed.Load() != nil || c.supplanted.Load()) && len(c.linksInUse()) == 0
+	return c.restored.Load() && len(c.linksInUse()) == 0
 }
 
 // Addrs are those at which the uplink would start again. They change when the ledger moves, which it has done so many times.

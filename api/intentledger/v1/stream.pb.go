@@ -1213,7 +1213,8 @@ type GetRoutesResponse struct {
 	Generation uint64 `protobuf:"varint,80,opt,name=generation,proto3" json:"generation,omitempty"` // Rises with each recovery from lost or old disks. It comes even if the routes are left out.
 	// The ledger has moved for good, and this answer has no routes. A client goes on with these addresses as its seeds.
 	MovedTo       *Successor `protobuf:"bytes,170,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
-	Predecessors  []string   `protobuf:"bytes,171,rep,name=predecessors,proto3" json:"predecessors,omitempty"` // The clusters that had this ledger before. A client of one of them goes on here.
+	Predecessors  []string   `protobuf:"bytes,171,rep,name=predecessors,proto3" json:"predecessors,omitempty"`                     // The clusters that had this ledger before. A client of one of them goes on here.
+	RestoredFrom  string     `protobuf:"bytes,172,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"` // The cluster of whose backup this one was made. Its clients must start again, but its relays go on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,6 +1303,13 @@ func (x *GetRoutesResponse) GetPredecessors() []string {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *GetRoutesResponse) GetRestoredFrom() string {
+	if x != nil {
+		return x.RestoredFrom
+	}
+	return ""
 }
 
 type Member struct {
@@ -1573,7 +1581,7 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\x12\x1e\n" +
 	"\n" +
 	"generation\x18P \x01(\x04R\n" +
-	"generation\"\xc1\x02\n" +
+	"generation\"\xe7\x02\n" +
 	"\x11GetRoutesResponse\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.intentledger.v1.MemberR\amembers\x12.\n" +
 	"\x06routes\x18\x02 \x03(\v2\x16.intentledger.v1.RouteR\x06routes\x12\x18\n" +
@@ -1584,7 +1592,8 @@ const file_intentledger_v1_stream_proto_rawDesc = "" +
 	"generation\x18P \x01(\x04R\n" +
 	"generation\x126\n" +
 	"\bmoved_to\x18\xaa\x01 \x01(\v2\x1a.intentledger.v1.SuccessorR\amovedTo\x12#\n" +
-	"\fpredecessors\x18\xab\x01 \x03(\tR\fpredecessors\"\xd0\x01\n" +
+	"\fpredecessors\x18\xab\x01 \x03(\tR\fpredecessors\x12$\n" +
+	"\rrestored_from\x18\xac\x01 \x01(\tR\frestoredFrom\"\xd0\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -611,6 +611,7 @@ func (m *GetRoutesResponse) CloneVT() *GetRoutesResponse {
 	r.Version = m.Version
 	r.Generation = m.Generation
 	r.MovedTo = m.MovedTo.CloneVT()
+	r.RestoredFrom = m.RestoredFrom
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -2185,6 +2186,9 @@ func (this *GetRoutesResponse) EqualVT(that *GetRoutesResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RestoredFrom != that.RestoredFrom {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3872,6 +3876,15 @@ func (m *GetRoutesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RestoredFrom) > 0 {
+		i -= len(m.RestoredFrom)
+		copy(dAtA[i:], m.RestoredFrom)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RestoredFrom)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.Predecessors) > 0 {
 		for iNdEx := len(m.Predecessors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Predecessors[iNdEx])
@@ -4985,6 +4998,10 @@ func (m *GetRoutesResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.RestoredFrom)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8107,6 +8124,38 @@ func (m *GetRoutesResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Predecessors = append(m.Predecessors, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoredFrom = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11668,6 +11717,42 @@ func (m *GetRoutesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Predecessors = append(m.Predecessors, stringValue)
+			iNdEx = postIndex
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RestoredFrom = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

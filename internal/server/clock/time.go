@@ -83,7 +83,7 @@ const setBackAfter = time.Second
 // looks like a clock that was set back by 8 s. But that clock goes on at the same distance, and late envelopes do not.
 func (p *peerClock) mayBeLate(now heardClock) bool {
 	switch first := p.behind; {
-	case !p.spoke || now.wall >= p.wall-Offset(tolerance):
+	case !p.spoke || now.wall >= p.wall-Offset(setBackAfter): // Far below the tolerance, or a few late ones would add up to it.
 	case first == nil || time.Duration(now.wall-first.wall).Abs() > setBackAfter/2:
 		p.behind = &now
 		return true

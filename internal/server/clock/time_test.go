@@ -133,6 +133,11 @@ func TestEnvelopesThatWaitedSetNoClockBack(t *testing.T) {
 			t.Errorf("at %d ms, an envelope from %d ms sets the time back by %v", late[0], late[1], ahead)
 		}
 	}
+	// Each connection has a backlog of its own, and the shorter is read first.
+	if pass(18_000, 14_000); pass(18_001, 10_000) != 0 {
+		t.Error("an envelope that is 4 s late makes way for one that is 8 s late")
+	}
+	pass(19_000, 19_000)
 	if pass(20_000, 12_000); pass(21_200, 13_200) != 8*time.Second {
 		t.Error("clocks that go on running 8 s behind do not outvote the node's own")
 	}

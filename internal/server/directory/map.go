@@ -165,6 +165,14 @@ func (m *Map) Catalog() *v1.Catalog {
 	return catalog
 }
 
+// BackupsCluster is the cluster of the backup or salvage which this one was made to take, or empty. That name begins with it.
+func (m *Map) BackupsCluster() string {
+	if _, restored := m.BackupTime(); !restored {
+		return ""
+	}
+	return m.RestoredFrom[:strings.IndexAny(m.RestoredFrom, "-@")]
+}
+
 // BackupTime is that of the backup which the cluster was made to take. Its name ends with "@" and the time.
 func (m *Map) BackupTime() (_ time.Time, restored bool) {
 	_, stamp, _ := strings.Cut(m.RestoredFrom, "@")

@@ -60,7 +60,7 @@ func (n *control) serveOwn(c *Call) (taken bool) {
 
 func (n *control) routes(request *v1.GetRoutesRequest) *v1.GetRoutesResponse {
 	response := &v1.GetRoutesResponse{Cluster: n.dir.Cluster, Version: n.dir.Version, Generation: n.dir.Generation}
-	response.Predecessors = n.dir.Origin.GetPredecessors()
+	response.Predecessors, response.RestoredFrom = n.dir.Origin.GetPredecessors(), n.dir.BackupsCluster()
 	if n.dir.Departure.GetState() == standby.Moved {
 		response.Version, response.MovedTo = 0, n.dir.Departure.To
 		return response

@@ -125,7 +125,9 @@ func (d *accountDesk) afterApply(v *verdict) {
 }
 
 // Unanswered implements accounts.Host. It stops the time served, or a deadline would cancel a trip that was not let pay.
-func (d *accountDesk) Unanswered() { d.p.lead.service.unansweredUntil = d.p.host.Now() + asksAgainWithin }
+func (d *accountDesk) Unanswered() {
+	d.p.lead.service.unansweredUntil = d.p.host.Now() + asksAgainWithin
+}
 
 const clocksDisagree = "the nodes' clocks disagree, so the ledger cannot tell which period of an account this counts in; " +
 	"set the wrong clock right, or start another node"

@@ -23,7 +23,7 @@ import (
 
 // A Relay is an http.Handler for HTTP/1.1.
 type Relay struct {
-	cluster client.Options
+	given   []string // The addresses that it was started with.
 	calls   http.Handler
 	open    context.Context
 	close   context.CancelCauseFunc
@@ -31,7 +31,7 @@ type Relay struct {
 
 	mu      sync.Mutex
 	uplinks map[string]*uplink // By key.
-	movedTo []string           // The ledger's last known addresses.
+	cluster client.Options     // For the next uplink.
 	moves   int                // How often the ledger had moved when it was at those addresses.
 }
 
@@ -48,7 +48,7 @@ func New(cluster client.Options) (*Relay, error) {
 	calls.Handle(ledgerv1connect.StreamGetRoutesProcedure, rpc)
 	calls.Handle(ledgerv1connect.StreamExchangeProcedure, duplex.Serve(http.HandlerFunc(serveStream)))
 	calls.HandleFunc("/", passToNode)
-	r := &Relay{cluster: cluster, calls: calls, uplinks: map[string]*uplink{}}
+	r := &Relay{cluster: cluster, given: cluster.Addrs, calls: calls, uplinks: map[string]*uplink{}}
 	r.open, r.close = context.WithCancelCause(context.Background())
 	return r, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -20,12 +21,13 @@ const fewWorkers = 16
 // An uplink is what the workers of one key share.
 type uplink struct {
 	*client.Uplink
-	relay  *Relay
-	door   *Door
-	open   context.Context // Its workers' requests end with it.
-	end    context.CancelCauseFunc
-	users  int // Under Relay.mu.
-	expiry *time.Timer
+	relay   *Relay
+	door    *Door
+	open    context.Context // Its workers' requests end with it.
+	end     context.CancelCauseFunc
+	reached atomic.Bool // Some node has accepted its key.
+	users   int         // Under Relay.mu.
+	expiry  *time.Timer
 }
 
 // inCrowd is what the workers are told. In a crowd they poll later and less, and are sent fewer keep-alives.
@@ -40,6 +42,7 @@ func (r *Relay) reach(ctx context.Context, key string) (*uplink, error) {
 		}
 		failure := u.Reach(ctx)
 		if failure == nil {
+			u.reached.Store(true)
 			return u, nil
 		}
 		if r.leave(u, errors.Is(failure, client.ErrDenied)); !u.Outlived() || ctx.Err() != nil {
@@ -51,16 +54,13 @@ func (r *Relay) reach(ctx context.Context, key string) (*uplink, error) {
 func (r *Relay) join(key string) (*uplink, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if u := r.uplinks[key]; u != nil && u.Outlived() { // Each worker judges the new cluster for itself.
-		r.drop(key, u)
+	if u := r.uplinks[key]; u == nil || u.Outlived() || !u.reached.Load() {
+		r.followLedger()
 	}
 	u := r.uplinks[key]
 	if u == nil {
-		for _, other := range r.uplinks {
-			r.learnAddrs(other)
-		}
 		o := r.cluster
-		o.Key, o.Addrs = key, slices.Concat(r.movedTo, o.Addrs)
+		o.Key = key
 		opened, err := client.NewUplink(o)
 		if err != nil {
 			return nil, err
@@ -74,10 +74,28 @@ func (r *Relay) join(key string) (*uplink, error) {
 	return u, nil
 }
 
-// learnAddrs has new uplinks also try where an old one has followed the ledger to. It needs r.mu.
+// followLedger drops every uplink once any has been outlived. Each worker then judges the new cluster for itself. It needs r.mu.
+func (r *Relay) followLedger() {
+	var outlived *uplink
+	for _, u := range r.uplinks {
+		if r.learnAddrs(u); u.Outlived() {
+			outlived = u
+		}
+	}
+	if outlived == nil {
+		return
+	}
+	for key, u := range r.uplinks {
+		r.drop(key, u)
+	}
+	addrs, _ := outlived.Addrs() // The restore is where the ledger was last, or where it was at first.
+	r.cluster.Addrs, r.moves = slices.Concat(r.given, addrs), 0
+}
+
+// learnAddrs has new uplinks start where an old one has followed the ledger to. It needs r.mu.
 func (r *Relay) learnAddrs(u *uplink) {
 	if addrs, moves := u.Addrs(); moves > r.moves {
-		r.movedTo, r.moves = addrs, moves
+		r.cluster.Addrs, r.moves = addrs, moves
 	}
 }
 
@@ -95,14 +113,13 @@ func (r *Relay) leave(u *uplink, denied bool) {
 func (r *Relay) dropIfUnused(key string, u *uplink) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if u.users == 0 && r.uplinks[key] == u {
+	if r.followLedger(); u.users == 0 && r.uplinks[key] == u {
 		r.drop(key, u)
 	}
 }
 
 // drop needs r.mu.
 func (r *Relay) drop(key string, u *uplink) {
-	r.learnAddrs(u)
 	delete(r.uplinks, key)
 	u.end(errOtherEra)
 	go u.Close()
