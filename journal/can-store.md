@@ -21,7 +21,7 @@ The field is only a hint, so it needs no level. A node of 0.9.0 never sends it a
 | Who tells the planner? | Nobody. Its leader hears from every member every few seconds anyway. | A report from each moving group, as for a silent target, comes only after the move has begun. |
 | When are its own replicas rebuilt? | After `--repair-after`, when it reports itself as lost | Never, as before, leaves its partitions with two working replicas. |
 
-A dropped message is a lost one, which Raft and the rules for old disks already bear. The simulator's seeds with full disks use a bound of 4 KiB, so their followers drop appends beside any slow write.
+A dropped message is a lost one, which Raft and the rules for old disks already bear. Half of the simulator's seeds with full disks use a bound of 4 KiB, so their followers drop appends beside any slow write.
 
 ## Giving a replica up on a full disk
 

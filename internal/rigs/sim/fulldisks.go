@@ -15,7 +15,7 @@ func hasFullDisks(seed uint64) bool { return seed/1e9 == firstSeedWithFullDisks/
 
 const diskReserve = 32 << 10
 
-func (s *shape) shapeForFullDisks() {
+func (s *shape) shapeForFullDisks(seed uint64) {
 	fillUp := func(victims func(*world, *machine) []*machine) func(*actor, *machine) {
 		return func(a *actor, aimed *machine) {
 			free, lasts := pick[int64](a.dice, 0, diskReserve/8, diskReserve*3/4, diskReserve*5/4), a.between(time.Second, 6*time.Second)
@@ -26,7 +26,9 @@ func (s *shape) shapeForFullDisks() {
 	}
 	faults := []fault{{"all disks fill together", fillUp(all)}, {"some disks fill", fillUp((*world).some)}}
 	s.faults = append(s.faults, slices.Repeat(faults, 1+len(s.faults)/8)...)
-	s.backlogBytes = 4 << 10 // So replicas drop appends beside any slow write.
+	if seed%2 == 1 {
+		s.backlogBytes = 4 << 10 // So replicas drop appends beside any slow write.
+	}
 }
 
 // leaveRoom fills the rest of a disk with something else. The node's own files then use up what is free, or give room

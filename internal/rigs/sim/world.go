@@ -73,7 +73,7 @@ func newWorld(seed uint64, o Options) *world {
 		w.shapeForSickness()
 	}
 	if hasFullDisks(seed) {
-		w.shapeForFullDisks()
+		w.shapeForFullDisks(seed)
 	}
 	if hasWitnesses(seed) {
 		w.shapeForWitnesses()
