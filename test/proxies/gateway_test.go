@@ -56,7 +56,11 @@ func TestEveryMailReachesAnAPIBehindNginxOnce(t *testing.T) {
 		all.Go(func() {
 			for number := first; number < *mails; number += *agents {
 				for outcome := "refused"; outcome == "refused"; { // It had no effect, and may be repeated.
-					res := must(through.Post("http://"+addr+"/mail/send", "application/json", strings.NewReader(fmt.Sprintf(`{"number": %d}`, number))))
+					res, err := through.Post("http://"+addr+"/mail/send", "application/json", strings.NewReader(fmt.Sprintf(`{"number": %d}`, number)))
+					if err != nil {
+						t.Error(err)
+						return
+					}
 					must(io.ReadAll(res.Body))
 					outcome = res.Header.Get("Intentledger-Outcome")
 					res.Body.Close()
