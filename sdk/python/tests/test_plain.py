@@ -119,6 +119,20 @@ def test_a_call_that_is_assumed_is_logged_with_its_error(ledger, task, caplog):
     assert "assumed done" in caplog.text and "TimeoutError" in caplog.text
 
 
+def test_a_timeout_that_is_no_exception_is_assumed(ledger, task):
+    class Timeout(BaseException):
+        """gevent's."""
+
+    def sending(_grant):
+        raise Timeout
+
+    ledger.set_provider(provider := il.Provider(task, if_unknown="assume_done"))
+    step, terms = ledger.step(task, "notify"), dict(provider=provider, request="hello")
+    with pytest.raises(Timeout):
+        step.perform(il.Intent("mail"), sending, **terms)
+    assert step.perform(il.Intent("mail"), sending, **terms) is None
+
+
 def test_a_mail_whose_receipt_cannot_be_stored_has_been_sent(ledger, task):
     ledger.set_provider(provider := il.Provider(task, if_unknown="assume_done"))
     step = ledger.step(task, "notify")

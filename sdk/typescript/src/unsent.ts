@@ -6,11 +6,11 @@ import { MIN_ROUND_MS } from "./wait.js";
 
 /**
  * True of a framework's pause or error, the SDK's own error and a mistake in the program. The tool may have sent first, so a person must look.
- * A call that is cancelled is like one that timed out. So is a failed `fetch`, whose TypeError has a cause.
+ * A call that is cancelled is like one that timed out. So is a failed `fetch`, whose TypeError has another kind of error as its cause.
  */
 export function showsNoSend(error: unknown): boolean {
   if (!(error instanceof Error) || error.name === "CancelledFailure") return false;
-  return isControlFlow(error) || isAFrameworksOwn(error) || error instanceof LedgerError || error instanceof ReferenceError || (error instanceof TypeError && error.cause === undefined);
+  return isControlFlow(error) || isAFrameworksOwn(error) || error instanceof LedgerError || error instanceof ReferenceError || (error instanceof TypeError && (error.cause === undefined || error.cause instanceof TypeError));
 }
 
 /** Those that their callers have stopped waiting for: at most one for each call that an outage has met. */

@@ -64,7 +64,7 @@ test("an error that shows no send is left to a person, and the mail is never sen
   function* stream() {
     yield "sent";
   }
-  for (const rest of [() => Promise.reject(pause), () => Promise.reject(new TypeError("when.toISOString is not a function")), stream]) {
+  for (const rest of [() => Promise.reject(pause), () => Promise.reject(new TypeError("when.toISOString is not a function")), () => fetch("undefined/send"), stream]) {
     const { step, mail, sent } = await mailing({ ifUnknown: "assume_done" });
     const run = () => ledger.run(step, (attempt) => mail(attempt, "ann", { call: () => (sent.push("ann"), rest() as never) }));
     await assert.rejects(run());

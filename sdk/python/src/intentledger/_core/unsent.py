@@ -15,7 +15,7 @@ _NEVER_HEARD = "intentledger: the ledger never heard how the call under %s of ta
 _MISTAKES = TypeError, AttributeError, NameError, LookupError, ImportError, AssertionError, NotImplementedError
 _CUT_OFF = {
     *("CancelledError", "Cancelled", "KeyboardInterrupt", "SystemExit"),
-    *("SoftTimeLimitExceeded", "TimeLimitExceeded"),  # Celery, Dramatiq
+    *("SoftTimeLimitExceeded", "TimeLimitExceeded", "Timeout"),  # Celery, Dramatiq, gevent
 }
 
 
