@@ -151,6 +151,30 @@ The first failures came back some 35 s after the outage began, and by then 70,00
 The generator's four cores were full too. This is the old collapse, by a way that the design leaves open ([OU1](bugs/open/OU1-slow-calls-begin-no-outage.md)). Whether it drains in time is not known.
 The next run should give `capacity=5520`, which would test the outage alone.
 
+### Calls that pile up
+
+A partition now pauses a provider whose calls have been under way for 5 s, once there is no room left for them to fail. Each call that ends then earns one more, so the provider keeps what it has.
+
+| Option | Verdict |
+| --- | --- |
+| Pause when far more calls are in flight than usual | Not built. The fleet's provider is over its capacity from the start, so nothing is usual. It would also stop a step that claims 50,000 calls before it commits one. |
+| Pause once 75% of the memory that counts as short is live | Built first, and too late. On nodes of 400 MiB, 39,800 attempts were live when the first failures came. The nodes ran short only as those fell in doubt. |
+| Also keep 6 KiB for each such call, in case it fails | Chosen. On nodes of 300 MiB it still did not prevent a shortage, with 10,000 in doubt. |
+
+`provider_outage.py fleet=1` then ran once, on ten cores of a busy host. It now judges the audit, the drain and fenced attempts too, and it **still fails**.
+
+| | Before | After |
+| --- | --: | --: |
+| Most claims in doubt | 63,000 | 32,900 |
+| Memory | Short | One node was short eight times, for 0.4 to 1.3 s |
+| Healthy attempts fenced | 37,540 | 7,581 |
+| The bystander's failed steps | 2,902 | 0 |
+| Its p99 in the worst 30 s, and when calm | 22 s; 46 ms | 7.5 s; 24 ms |
+| Drain and audit | Cut short | Clean, 184 s after the last new trip |
+
+Live attempts went on rising after the doubts had stopped, from 47,000 to 73,000 in 70 s, and then fell by 32,000 within 10 s. The worst waits came from then on, with the nodes at 90% of their cores.
+The generator was up to 2.8 s late too, so it is not known whose fault the fencing is. Those attempts are the next thing to look at.
+
 ### A million waiting steps
 
 `go run ./bench/stalls outage` tries a million steps at a provider that fails every call, on three nodes of two cores and 768 MiB. In two runs they took 17 and 20 s, and the largest node peaked at 576 and 629 MiB.
@@ -174,4 +198,4 @@ The outage's script never judged the audit or the drain, and its limit of 100 ms
 | --- | --- |
 | Each return is a Begin, a refusal and a Release | 1,500 a second beside 2,000 steps. A retry that named its provider in its Begin could be refused for a third of that. |
 | The drain goes at the rate of returns, however much the provider has to spare | Up to half of the outage's length |
-| Calls that hang, and attempts that are killed, report no failure | They begin no outage. Memory's shedding is then the defence, and [on the fleet](#on-the-fleet) it refused everyone. |
+| Calls that hang, and attempts that are killed, report no failure | They begin an outage only once they [have piled up](#calls-that-pile-up), and that many still overload the fleet's nodes when they fail. |
