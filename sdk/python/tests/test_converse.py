@@ -4,12 +4,17 @@ import asyncio
 import datetime
 import json
 import re
+import sys
+import typing
+import uuid
 from contextlib import suppress
 
 import pydantic
 import pytest
+import typing_extensions
 
 import intentledger as il
+from intentledger._adapter.parsing import parse
 from intentledger.turns import converse, keep_effect
 
 
@@ -333,3 +338,70 @@ def test_observe_only_mode_takes_an_answer(desk, answer, made):
 
     assert "A person" in asyncio.run(main()).result
     assert desk.hotel.standing() == made
+
+
+@pytest.mark.parametrize("module", [typing, typing_extensions])
+def test_parsing_reaches_the_fields_of_a_typed_dict(module):
+    class Visit(module.TypedDict):
+        day: datetime.date
+        note: typing.NotRequired[str]
+
+    def post(visits: list[Visit] | None): ...
+
+    assert parse(post, {"visits": [{"day": "2030-05-03", "note": "hi"}]}) == {"visits": [{"day": DAY, "note": "hi"}]}
+    assert parse(post, {"visits": [{"day": DAY}]}) == {"visits": [{"day": DAY}]}
+    for visit in {"day": "soon"}, {}, "soon":
+        assert parse(post, {"visits": [visit]}) is None
+
+
+def test_parsing_plain_types_needs_no_pydantic(monkeypatch):
+    def post(to: list[str] | int, cc: typing.Annotated[str, "a copy"] = None): ...  # noqa: RUF013
+
+    monkeypatch.setitem(sys.modules, "pydantic", None)
+    assert parse(post, {"to": ["ann"], "cc": None}) == {"to": ["ann"], "cc": None}
+    assert parse(post, {"to": 1, "cc": "bo"}) == {"to": 1, "cc": "bo"}
+    assert parse(post, {"to": "ann"}) is None
+    assert parse(post, {"to": 1, "cc": 7}) is None
+
+
+def test_parsing_keeps_a_bound():
+    def pay(cents: typing.Annotated[int, pydantic.Field(le=5000)], tips: list[pydantic.PositiveInt] | None): ...
+
+    assert parse(pay, {"cents": 5000, "tips": [1]}) == {"cents": 5000, "tips": [1]}
+    assert parse(pay, {"cents": 99000, "tips": None}) is None
+    assert parse(pay, {"cents": 5000, "tips": [-1]}) is None
+
+
+def test_a_question_may_leave_out_a_field_whose_default_varies(desk):
+    class Note(pydantic.BaseModel):
+        id: uuid.UUID = pydantic.Field(default_factory=uuid.uuid4)
+
+    @il.protect(provider=desk.hotel.provider, intent=il.Intent("email"), name="post")
+    def post(grant, note: Note):
+        return desk.hotel.book(grant, "note")
+
+    desk.tools.append(post)
+    question = desk.run(lambda talk: talk.pause([{"id": "1", "name": "post", "args": {"note": {}}}])).question
+    desk.run(briefing, approved=question)
+    assert desk.hotel.standing() == ["note"]
+
+
+def test_a_pause_remembers_a_decline_in_flight(desk):
+    at_bank = asyncio.Event()
+
+    @il.protect(provider=desk.hotel.provider, intent=il.Intent("ticket"), name="buy")
+    async def buy(grant):
+        at_bank.set()
+        await asyncio.sleep(0.2)
+        raise il.Declined("no funds")
+
+    async def work(talk):
+        buying = asyncio.ensure_future(talk.turn([{"id": "9", "name": "buy", "args": {}}]))
+        await at_bank.wait()
+        await asyncio.gather(buying, talk.pause(both("ritz")), return_exceptions=True)
+
+    desk.tools.append(buy)
+    question = desk.run(work).question
+    assert question
+    with pytest.raises(il.Unmet):
+        desk.run(briefing, approved=question)

@@ -1,6 +1,7 @@
 // The hooks for a framework that has no adapter.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type Call, type ConversationStep, converse, Declined, keepEffect, Ledger, LedgerError, type Question, type Talk } from "intentledger";
 import { fixture } from "./hotel.js";
 
@@ -206,4 +207,15 @@ test("observe-only mode makes an approved call", async (t) => {
   const { question } = await converse(observer, own, (talk) => talk.pause([{ id: "1", name: "write", args }]));
   await converse(observer, { ...own, approved: JSON.parse(JSON.stringify(question)) as Question }, briefing);
   assert.deepEqual(got, [args]);
+});
+
+test("a pause remembers a decline in flight", async () => {
+  const { hotel, run, tools: others } = await desk();
+  let reached: () => void;
+  const atBank = new Promise<void>((resolve) => (reached = resolve));
+  const buy = ledger.protect({ name: "buy", provider: hotel, intent: { kind: "ticket" }, call: () => (reached(), sleep(200).then(() => Promise.reject(new Declined("no funds")))) });
+  const tools = { ...others, buy };
+  const { question } = await run((talk) => Promise.allSettled([talk.turn([{ id: "9", name: "buy", args: {} }]), atBank.then(() => talk.pause(ritz))]), { tools });
+  assert.ok(question);
+  await assert.rejects(run(briefing, { tools, approved: question }), { code: "unmet" });
 });

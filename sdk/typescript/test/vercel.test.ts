@@ -144,6 +144,7 @@ for (const { way, it, open } of suites) {
     for (const requires of [[], [{ kind: "lodging" }]]) {
       for (const stopWhen of limits) await assert.rejects(run([[harbour], [harbour]], { stopWhen }, { requires }), { code: "unmet", message: /stopWhen/ });
     }
+    await assert.rejects(run([[harbour, harbour]], { stopWhen: counting(2, "book") }, { requires: [] }), { code: "unmet", message: /stopWhen/ });
   });
 
   it("a run that ends on a tool of the model's choice finishes the step with all that it requires", async ({ hotel, bank, run }) => {

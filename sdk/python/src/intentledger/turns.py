@@ -3,7 +3,9 @@
 import asyncio
 import inspect
 import json
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any, NoReturn, TypedDict, Unpack
 
@@ -45,6 +47,29 @@ class Ending:
     """Set if the step was released to ask a person."""
 
 
+_Underway = set[asyncio.Future[None]]
+_enclosing: ContextVar[frozenset[asyncio.Future[None]]] = ContextVar("enclosing", default=frozenset())
+
+
+@contextmanager
+def _counted(underway: _Underway) -> Iterator[None]:
+    ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+    underway.add(ended)
+    token = _enclosing.set(_enclosing.get() | {ended})
+    try:
+        yield
+    finally:
+        underway.remove(ended)
+        ended.set_result(None)
+        _enclosing.reset(token)
+
+
+async def _wait_out(underway: _Underway) -> None:
+    """A tool that itself pauses must not wait for its own turn."""
+    while others := underway - _enclosing.get():
+        await asyncio.wait(others)
+
+
 class Talk:
     """One run of an agent."""
 
@@ -52,6 +77,8 @@ class Talk:
         self._conversation, self._tools = conversation, tools
         self._question: Question | None = None
         self._stop: BaseException | None = None
+        self._turns: _Underway = set()
+        self._pauses: _Underway = set()
         self.briefing = ""
         """For the model, before it acts: what earlier attempts left, and how an answered question ended."""
 
@@ -60,10 +87,17 @@ class Talk:
 
         None is sent unless all can be. They then go in order, up to the first failure.
         """
-        return await self._make(self._planned(calls))
+        await _wait_out(self._pauses)
+        with _counted(self._turns):
+            return await self._make(self._planned(calls))
 
     async def pause(self, calls: Sequence[Call]) -> NoReturn:
         """In place of `turn`: stores the message's protected calls as a question, and ends the run with Paused."""
+        await _wait_out(self._turns)  # The question records how each call ended, so none may be in flight.
+        with _counted(self._pauses):
+            await self._ask(calls)
+
+    async def _ask(self, calls: Sequence[Call]) -> NoReturn:
         stored = [self._stored(call) for call in calls if self._is_of_turn(call)]
         planned = [call._replace(pause=Unapproved()) for call in self._planned(stored)]
         if not any(call.function for call in planned):
@@ -77,8 +111,12 @@ class Talk:
     def _stored(self, call: Call) -> Call:
         """The call as JSON, from which its yes must get the same arguments."""
         stored: Call = {**call, "args": json.loads(as_json(call["args"]))}
-        if (tool := self._tools.get(call["name"])) and parse(tool, stored["args"]) != parse(tool, call["args"]):
-            raise TypeError(f"a question is JSON, which would change the arguments of {tool.__name__}. Annotate them")
+        tool = self._tools.get(call["name"])
+        if tool and (parsed := parse(tool, call["args"])) != parse(tool, stored["args"]):
+            stored["args"] = json.loads(as_json(parsed))  # With its defaults, of which one may be random.
+            if parsed is None or parse(tool, stored["args"]) != parsed:
+                name = tool.__name__
+                raise TypeError(f"a question is JSON, which would change the arguments of {name}. Annotate them")
         return stored
 
     async def _take_answer(self, question: Question, *, is_yes: bool) -> list[str]:

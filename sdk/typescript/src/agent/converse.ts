@@ -49,6 +49,8 @@ export class Talk {
   question: Question | undefined;
   /** The first error that no model can mend. A guard's pause ends the attempt, whose own reason would hide it. */
   #failure: unknown;
+  readonly #turns = new Set<Promise<unknown>>();
+  readonly #pauses = new Set<Promise<unknown>>();
 
   /** @internal */
   constructor(
@@ -62,11 +64,18 @@ export class Talk {
    * None is sent unless all can be. They then go in order, up to the first failure.
    */
   async turn(calls: readonly Call[]): Promise<Map<string, unknown>> {
-    return this.#make(new Turn(this.conversation, this.#membersOf(calls)));
+    while (this.#pauses.size > 0) await Promise.allSettled(this.#pauses);
+    return counted(this.#turns, this.#make(new Turn(this.conversation, this.#membersOf(calls))));
   }
 
   /** In place of `turn`: stores the message's protected calls as a question, and ends the run with `paused`. */
   async pause(calls: readonly Call[]): Promise<never> {
+    // The question records how each call ended, so none may be in flight. But a tool cannot wait for its own turn.
+    while (this.#turns.size > (currentToolCall.getStore() ? 1 : 0)) await Promise.race(this.#turns).catch(() => undefined);
+    return counted(this.#pauses, this.#ask(calls));
+  }
+
+  async #ask(calls: readonly Call[]): Promise<never> {
     const members = this.#membersOf(calls);
     if (!members.some(({ isProtected }) => isProtected)) throw invalid("pause needs a call of one of the tools that converse was given");
     const parsed = packParsed(members);
@@ -145,6 +154,12 @@ export class Talk {
       return isAdvice ? [error.advice ?? `Not done: ${error.message}`, ...notes].join("\n") : undefined;
     }
   }
+}
+
+function counted<T>(underway: Set<Promise<unknown>>, work: Promise<T>): Promise<T> {
+  const ended: Promise<T> = work.finally(() => underway.delete(ended));
+  underway.add(ended);
+  return ended;
 }
 
 const asText = (output: unknown) => (typeof output === "string" ? output : JSON.stringify(output));

@@ -6,7 +6,7 @@ export type StopWhen = StopCondition<ToolSet> | StopCondition<ToolSet>[];
 export type Steps = readonly object[];
 
 /**
- * Whether a condition was met by the tool that the model's last message called. Such a one holds for that message alone,
+ * Whether a condition was met by the tool that the model's last message called. Such a one holds for one of its calls alone,
  * and fails for the whole run if the message had called other tools. A limit on steps, tokens, calls or time does not do both.
  */
 export async function endsOnItsTool(stopWhen: StopWhen | undefined, given: Steps): Promise<boolean> {
@@ -15,7 +15,9 @@ export async function endsOnItsTool(stopWhen: StopWhen | undefined, given: Steps
   if (!last) return false;
   const renamed = [...steps.slice(0, -1), withOtherTools(last)];
   for (const isMet of [stopWhen ?? []].flat()) {
-    if ((await isMet({ steps: [last] })) && !(await isMet({ steps: renamed }))) return true;
+    for (const { toolCallId } of last.toolCalls) {
+      if ((await isMet({ steps: [withOneCall(last, toolCallId)] })) && !(await isMet({ steps: renamed }))) return true;
+    }
   }
   return false;
 }
@@ -23,5 +25,10 @@ export async function endsOnItsTool(stopWhen: StopWhen | undefined, given: Steps
 /** A step's `toolCalls` and `toolResults` are read from its `content`. */
 function withOtherTools(step: StepResult<ToolSet>): StepResult<ToolSet> {
   const content = step.content.map((part) => ("toolName" in part ? { ...part, toolName: "" } : part));
+  return Object.create(step, { content: { value: content } }) as StepResult<ToolSet>;
+}
+
+function withOneCall(step: StepResult<ToolSet>, id: string): StepResult<ToolSet> {
+  const content = step.content.filter((part) => !("toolCallId" in part) || part.toolCallId === id);
   return Object.create(step, { content: { value: content } }) as StepResult<ToolSet>;
 }
