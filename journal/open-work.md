@@ -1,10 +1,10 @@
 # What is left to do
 
-[The known issues](../docs/known-issues.md) lists the open bugs. This is the work that is known to be unfinished or unchecked. All testers and checkers were models.
+[The known issues](../README.md#known-issues) lists the open bugs. This is the work that is known to be unfinished or unchecked. All testers and checkers were models.
 
 ## First
 
-**Settle [OC5](bugs/open/OC5-complaints-of-the-last-record.md), the complaints of the last outside record,** and then repeat that record on the release's commit. After that:
+**Settle [OC5](bugs/OC5-complaints-of-the-last-record.md), the complaints of the last outside record,** and then repeat that record on the release's commit. After that:
 
 1. **`.ci/sweeps exhaustive menus` has not run whole on the release's rules.** [Half of most scopes, and under a fifth of the largest,](exhaustive-check.md) ran on earlier commits. Those parts found RX3 to RX5, so the rest may find more. It takes about 440 core-minutes.
 2. **[OU1](bugs/open/OU1-slow-calls-begin-no-outage.md):** on the fleet, an outage of a provider that was already over its capacity filled the nodes, and fenced 37,540 healthy attempts. The run ended undrained, with 4,847 strays. The three that could be read were claims still in doubt.

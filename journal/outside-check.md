@@ -24,7 +24,7 @@ Models that wrote none of the product did this work. [The rig's README](../test/
 
 ## The record of 0a50e7a5
 
-**These runs lack later fixes. Their repeat on 56b1756f was not clean:** see [OC5](bugs/open/OC5-complaints-of-the-last-record.md). The second form of LE10's fix is in neither.
+**These runs lack later fixes. Their repeat on 56b1756f was not clean:** see [OC5](bugs/OC5-complaints-of-the-last-record.md). The second form of LE10's fix is in neither.
 The runs went five at a time on ten cores, in 748 s. Each had three nodes with one shard on ext4, unless its row says otherwise. There are 38 kinds of fault, and three more for members in `wire`.
 
 | `test/checks/run` | Faults, kinds | Size | Complaints |

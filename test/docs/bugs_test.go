@@ -16,7 +16,8 @@ var (
 )
 
 func TestTheKnownIssuesAreTheJournalsOpenBugs(t *testing.T) {
-	issues := prose(t, "docs/known-issues.md")
+	_, issues, _ := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
 	known := bugID.FindAllString(strings.Join(lastCell.FindAllString(issues, -1), " "), -1)
 
 	statuses := map[string]string{}

@@ -64,7 +64,7 @@ def run(argv: list[str], env: dict[str, str], log: Path, seconds: float) -> str:
 def main() -> None:
     tests, end = expected_failures(), time.monotonic() + SECONDS_IN_ALL
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("ids", nargs="*", metavar="ID", help="as in docs/known-issues.md; default: all")
+    parser.add_argument("ids", nargs="*", metavar="ID", help="as in the README's known issues; default: all")
     parser.add_argument("--logs", type=Path, help="keep each test's output in this folder")
     args = parser.parse_args()
     if unknown := [name for name in args.ids if name not in tests]:

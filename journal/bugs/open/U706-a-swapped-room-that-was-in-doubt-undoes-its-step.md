@@ -4,6 +4,6 @@ Status: open. No fix has been tried. 0.7.0 has it too.
 
 A model tester found it, as a case that O711's fix leaves: the first room's call was under way at the backup. Every retry is UNDONE, and the step is listed.
 
-**Cause.** By reading: the cancellation ends a claim that was never committed, which `withOwnSwap` does not take for a base, and which a call book does not hand over.
+**Cause.** By reading: the cancellation ends a claim that was never committed, which a call book does not hand over.
 
 **Test.** `test/finds/new-limits/own_swap_of_a_room_in_doubt_is_undone.py`.

@@ -1,8 +1,10 @@
 # OC5: the last outside record has complaints that are not settled
 
-Status: open. Their author read them once, and nobody has checked that reading or reproduced them.
+Status: settled, as far as can be without their records.
 
-The nine runs of [the outside check](../../outside-check.md) were repeated on 56b1756f, beside other tests. Five were clean.
+A model tester staged each row anew. The late call fits a worker that the rig froze past the bound. The step that could not finish is [XC1](XC1-a-repeated-refund-differs-for-ever.md), and PARTIAL is probably [XC2](XC2-a-pause-passes-for-a-clock-set-back.md). The FOUND booking is no fault, and the fourth and sixth rows are gaps of the judges.
+
+The nine runs of [the outside check](../outside-check.md) were repeated on 56b1756f, beside other tests. Five were clean.
 
 | Run | Complaint | A first reading |
 | --- | --- | --- |
