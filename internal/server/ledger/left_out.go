@@ -54,10 +54,9 @@ func (x *call) listLeftOut(s *step) {
 }
 
 // listIfKeptLate is for an effect that an attempt is about to keep. An adapter does that at its end, for all that its model has left out.
-// It may have been left out by its provider's setting, or by a loop.
 func (x *call) listIfKeptLate(s *step, c *claim) {
 	e := s.entry(c.at)
-	if e == nil || !e.owed() || e.state != committed {
+	if e == nil || !e.owed() || e.state != committed || !x.mayLeaveOut(s, c) {
 		return
 	}
 	isAlike := func(other stepClaim) bool { return other.state == committed && other.kind == e.kind }
@@ -66,44 +65,18 @@ func (x *call) listIfKeptLate(s *step, c *claim) {
 		last--
 	}
 	first := slices.IndexFunc(s.claims, isAlike)
-	switch {
-	case !x.mayLeaveOut(s, c):
-		if s.claims[last].at > c.at && x.attemptOf(c.at) != x.attemptOf(s.claims[last].at) && x.loopWentPast(c, s, s.claims[last].at) {
-			x.listAsLeftOut(c)
-		}
-	case x.attemptOf(s.claims[first].at) != x.attemptOf(s.claims[last].at) && !x.onlyPausedAfter(c, s):
+	if x.attemptOf(s.claims[first].at) != x.attemptOf(s.claims[last].at) && !x.onlyPausedAfter(c, s) {
 		x.listAsLeftOut(c)
 	}
 }
 
-// loopWentPast reports whether a retry's loop has made a new item of an effect's kind while that effect was owed. It paid
-// "René Roy", say, and never came to "Rene Roy". last is the step's last effect of that kind.
-func (t rulebook) loopWentPast(c *claim, s *step, last offset) bool {
-	isNewItem := func(at offset) bool {
-		item := t.claimAt(at)
-		return item.state == committed && t.graph.at(at).follows == 0 && item.heldSlot().subject != c.heldSlot().subject
-	}
-	if last > c.at+attemptSearchBytes && last > s.began && isNewItem(last) { // It is too far to look.
-		return true
-	}
-	unaware, _ := t.sentUnaware(c, s, isNewItem)
-	return unaware
-}
-
 // onlyPausedAfter reports whether a claim's attempt asked or answered a question, and every later one of its kind was sent by a run
-// that knew of it.
+// that knew of it. A run knows if it has accounted for the claim, or is making the calls that such a run asked about.
+// To resume is not enough, since the model that follows an answer may be a new one.
 func (t rulebook) onlyPausedAfter(c *claim, s *step) bool {
 	if s.turns == nil {
 		return false
 	}
-	unaware, questioned := t.sentUnaware(c, s, func(offset) bool { return true })
-	return !unaware && questioned
-}
-
-// sentUnaware looks for a later claim of a claim's kind that counts, by a run that did not know of it. A run knows if it has accounted
-// for the claim, or is making the calls that such a run asked about. To resume is not enough, since the model that follows an
-// answer may be a new one. With no such claim, it reports whether the first one's attempt asked or answered a question.
-func (t rulebook) sentUnaware(c *claim, s *step, counts func(offset) bool) (unaware, questioned bool) {
 	own := t.attemptOf(c.at)
 	knows, asked, answered := map[offset]bool{own: true}, map[uint64]bool{}, false
 	for at := range t.factsBeyond(own, false) {
@@ -118,8 +91,8 @@ func (t rulebook) sentUnaware(c *claim, s *step, counts func(offset) bool) (unaw
 		case !isOfStep:
 		case f.kind == factAccounted && f.claim == c.at:
 			knows[f.attempt] = true
-		case f.kind == factGranted && !isAware && f.terms.kind == c.heldSlot().kind && counts(at):
-			return true, false
+		case f.kind == factGranted && !isAware && f.terms.kind == c.heldSlot().kind:
+			return false
 		case f.kind == factTurn:
 			turn := t.turnsOf(s).TurnFact(uint64(at))
 			if isAware && turn.GetPaused() != nil {
@@ -130,7 +103,7 @@ func (t rulebook) sentUnaware(c *claim, s *step, counts func(offset) bool) (unaw
 			answered = answered || f.attempt == own && question != 0
 		}
 	}
-	return false, answered || len(asked) > 0
+	return answered || len(asked) > 0
 }
 
 func (x *call) listAsLeftOut(c *claim) {
