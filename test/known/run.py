@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the tests of the open bugs, which are expected to fail, and reports those that pass.
 
-It ends within ten minutes, and exits with 0 whatever the tests find. Run it from the root of the checkout."""
+It ends within 20 minutes, and exits with 0 whatever the tests find. Run it from the root of the checkout."""
 
 import argparse
 import contextlib
@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-SECONDS_IN_ALL = 560
+SECONDS_IN_ALL = 1160
 SECONDS_TO_CLEAN_UP = 20
 CORES_FOR_A_TEST = 2
 OUTCOMES = {0: "PASSES", 1: "fails as expected"}
@@ -82,7 +82,8 @@ def main() -> None:
 
         def run_and_report(name: str) -> str:
             ports, log, began = free.get(), logs / f"{name}.log", time.monotonic()
-            outcome = run(tests[name], env | {"BLACKBOX_PORTS": ports, "CASES_PORTS": ports}, log, end - began)
+            argv = [f"{scratch}/built" if word == "BIN" else word for word in tests[name]]
+            outcome = run(argv, env | {"BLACKBOX_PORTS": ports, "CASES_PORTS": ports}, log, end - began)
             free.put(ports)
             said = log.read_text(errors="replace").strip().rpartition("\n")[2] if log.exists() else ""
             print(f"{name} {outcome} ({time.monotonic() - began:.0f} s): {said[:160]}", flush=True)
