@@ -327,7 +327,7 @@ func (g *agent) resolve(c *v1.Claim, provisional bool) {
 		Resolution: pick(g.dice, v1.Resolution_RESOLUTION_ADOPT, v1.Resolution_RESOLUTION_CANCEL),
 	}
 	if r.Rollback = g.rollsBack(r.Resolution); r.Rollback && c.Step == g.step { // That of another step's is refused.
-		g.rolledBack = append(g.rolledBack, c.Token)
+		g.rolledBack = append(g.rolledBack, rollback{c.Token, g.reopen})
 	}
 	result := g.send(r)
 	if result.GetResolve() != nil && c.Step != g.step {

@@ -83,7 +83,9 @@ func (w *world) staysListed(c *v1.Claim, end v1.LooseEnd) bool {
 	case v1.LooseEnd_LOOSE_END_CANCEL_REFUSED:
 		return c.State == v1.ClaimState_CLAIM_STATE_DUPLICATE || order.provider.books[c.Token].firm
 	case v1.LooseEnd_LOOSE_END_LOST: // It had taken the place of another, and was rolled back.
-		return slices.Contains(order.trip.rolledBack, c.Token) && c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && w.followsEarlierRequest(c)
+		return c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && slices.ContainsFunc(order.trip.rolledBack, func(r rollback) bool {
+			return r.token == c.Token && w.followsEarlierRequest(c, r.reopened)
+		})
 	case v1.LooseEnd_LOOSE_END_UNFOUNDED: // A trip's payments state no needs, so any booking that it may be for lists one by going.
 		return order.slot.kind == "payment" && isSettled(c.State) && slices.ContainsFunc(order.trip.bookings, func(b *booking) bool {
 			gone := w.model.task(c.Task).Claim(b.token)
@@ -96,7 +98,7 @@ func (w *world) staysListed(c *v1.Claim, end v1.LooseEnd) bool {
 
 // followsEarlierRequest reports whether the books have a cancelled booking in a claim's lineage that another step made, or its own
 // step before it was reopened, and no later one that stands.
-func (w *world) followsEarlierRequest(c *v1.Claim) (follows bool) {
+func (w *world) followsEarlierRequest(c *v1.Claim, reopened uint64) (follows bool) {
 	for _, b := range w.orderOf(c).trip.bookings {
 		other := w.model.task(c.Task).Claim(b.token)
 		if other.GetCommitSeq() == 0 || cmp.Or(other.Lineage, other.Token) != c.Lineage {
@@ -105,7 +107,7 @@ func (w *world) followsEarlierRequest(c *v1.Claim) (follows bool) {
 		if other.Fence > c.Fence && other.State == v1.ClaimState_CLAIM_STATE_COMMITTED {
 			return false
 		}
-		follows = follows || other.Fence < c.Fence && b.cancelled && (other.Step != c.Step || other.Epoch < c.Epoch)
+		follows = follows || other.Fence < c.Fence && b.cancelled && (other.Step != c.Step || other.Epoch <= reopened)
 	}
 	return follows
 }

@@ -30,7 +30,7 @@ type trip struct {
 	bookings []*booking
 	steps    []*stepRun // that a desk has seen done
 
-	rolledBack []string // The tokens of the cancels that stated a rollback.
+	rolledBack []rollback
 }
 
 // stepRun is a step, which the orchestrator delivers until some agent reports it done, or its task closed.
@@ -257,4 +257,10 @@ func (a *actor) sendRenewal(agents []*agent, command *wire.Command, tries int) {
 			g.warned = g.warned || slices.ContainsFunc(result.GetRenew().GetFenced(), g.attempt.EqualVT)
 		}
 	})
+}
+
+// A rollback is a step's cancel of its own claim, which stated that.
+type rollback struct {
+	token    string
+	reopened uint64 // The last epoch before the step was reopened, or 0.
 }

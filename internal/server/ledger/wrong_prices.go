@@ -44,7 +44,10 @@ func (t rulebook) ruleOnKeptBookings(asked int64, r *v1.ClaimRequest, v *claimVe
 	if len(kept) == 0 {
 		return claimGranted
 	}
-	price, total := totalOf(kept), t.priceOfBookingsPaid(r, v)
+	price, total := int64(0), t.priceOfBookingsPaid(r, v)
+	for _, booking := range kept {
+		price = plus(price, booking.amount) // As it was kept, without what has been added since.
+	}
 	forAnother, paidBefore := t.otherWorkOf(v.step, asked, kept)
 	switch namesNeeds := len(r.Needs) > 0; {
 	case asked == total, forAnother && !namesNeeds:
@@ -78,7 +81,7 @@ func (t rulebook) keptAtOtherPrices(r *v1.ClaimRequest, v *claimVerdict) (kept [
 		}
 		n, booking := t.noteOf(b), t.claimAt(b.part)
 		samePrice := n.AskedAmount != nil && *n.AskedAmount == booking.amount
-		if wasKept(n) && !samePrice && booking.amount != 0 && booking.state == committed && t.isBooking(booking) && !hasClaim(kept, booking) && !isPaid(booking) {
+		if wasKept(n) && !samePrice && booking.amount != 0 && t.heir(booking).state == committed && t.isBooking(booking) && !hasClaim(kept, booking) && !isPaid(booking) {
 			kept, believed = append(kept, booking), plus(believed, n.GetAskedAmount())
 		}
 	}
@@ -189,7 +192,8 @@ func (t rulebook) paidBackSince(v *claimVerdict) *claim {
 // paidMeanwhile returns by how much a step has changed the price of a sale's bookings, as far as other steps' calls have since
 // made the sale fit that. changed is false if the step has only added bookings.
 func (t rulebook) paidMeanwhile(s *step, sale *claim) (difference int64, changed bool) {
-	if !t.hasNeeds(sale) || sale.ends.has(endsOfBasis) {
+	isOwn := func(need *claim) bool { return need.stepName == s.name || s.entry(t.graph.original(need.at)) != nil }
+	if !t.hasNeeds(sale) || sale.ends.has(endsOfBasis) || len(t.cancellationsOf(s)) == 0 && !slices.ContainsFunc(t.standingNeeds(sale), isOwn) {
 		return 0, false
 	}
 	parts, own, others := t.partsOf(sale), s.order(), offset(0)
@@ -198,6 +202,7 @@ func (t rulebook) paidMeanwhile(s *step, sale *claim) (difference int64, changed
 		case part.failed() || part.givesBack() || part.purpose() == purposeHold:
 		case part.stepName == s.name:
 			own = max(own, part.at)
+		case part.at > s.order() && requests.IsFollowUp(part.purpose()) && part.stated.asked == t.priceChangeBy(part.stepName, sale):
 		default:
 			others = part.at
 		}
@@ -233,6 +238,24 @@ func (t rulebook) paidMeanwhile(s *step, sale *claim) (difference int64, changed
 		}
 	}
 	return difference, changed
+}
+
+// priceChangeBy adds up what a step has booked of a sale's needs, less the bookings that it has cancelled.
+func (t rulebook) priceChangeBy(stepName string, sale *claim) (change int64) {
+	for _, need := range t.standingNeeds(sale) {
+		for _, part := range t.partsOf(need) {
+			if part.stepName == stepName {
+				change += part.amount - t.totalsBefore(part).paid
+			}
+		}
+	}
+	cancellations := t.cancellationsOf(t.mustFindStep(stepName))
+	for _, ch := range cancellations[:min(len(cancellations), callsSearched)] {
+		if c := t.changedEffect(ch); c != nil && c.stepName != stepName && t.isBooking(c) {
+			change -= c.amount
+		}
+	}
+	return change
 }
 
 // listIfDoubtful follows the grant of a claim, and returns how well its sale fits.
