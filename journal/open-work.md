@@ -4,16 +4,44 @@
 
 ## First
 
-**Settle [OC5](bugs/OC5-complaints-of-the-last-record.md), the complaints of the last outside record,** and then repeat that record on the release's commit. After that:
+1. **Wrong and unlisted:** [YM3](bugs/open/YM3-a-retry-still-pays-for-a-room-that-it-did-not-get.md), [XM9](bugs/open/XM9-a-models-loop-pays-a-respelled-payee-twice.md) and [YC9](bugs/open/YC9-a-refunded-pending-charge-fails-unlisted.md). Each page says what was tried. [YO9](bugs/open/YO9-an-import-in-a-partial-hold-counts-at-no-card.md) passes a limit.
+2. **[OU1](bugs/open/OU1-slow-calls-begin-no-outage.md)** still fences healthy attempts on the fleet, and nobody knows why.
+3. **No tester has seen the last fixes:** the second round of the money rules (YM1 to YM16) had only its finds' scripts run again. So had YG16, YG17, YR4 to YR6, the YA fixes, and the relay's test of a restore.
+4. **Nothing has measured what 0.10.0 costs the fleet or the gateway.** Only [the Mark of a start](unsent-calls.md#the-cost) was timed, on a busy machine.
+5. **Not run on 0.10.0:** `.ci/sweeps`, all of `test/cases`, the scripts of `test/failures` but the outage's, each stated limit at its size, a full disk for 30 minutes, and an overload with a rack lost. Many finds' controls were not run again.
+6. **Level 6's rules are still there,** and `ledger` has grown by about 1,200 lines. N615, SP2, L201, RQ1, VD6, VD2, VE9 and J18 had no new attempt.
+7. **The manual's failing commands, and the contradictions between its pages, are not settled.** Nor are the gaps of the outside judges in [OC5](bugs/OC5-complaints-of-the-last-record.md)'s fourth and sixth rows, or the second readings of LE10, TG5 and the generator's warm-up.
+8. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores. The simulator has no entries near the largest size, and no general guard keeps such an entry from being proposed.
 
-1. **`.ci/sweeps exhaustive menus` has not run whole on the release's rules.** [Half of most scopes, and under a fifth of the largest,](exhaustive-check.md) ran on earlier commits. Those parts found RX3 to RX5, so the rest may find more. It takes about 440 core-minutes.
-2. **[OU1](bugs/open/OU1-slow-calls-begin-no-outage.md):** on the fleet, an outage of a provider that was already over its capacity filled the nodes, and fenced 37,540 healthy attempts. The run ended undrained, with 4,847 strays. The three that could be read were claims still in doubt.
-3. **No script of `test/failures` has run on the release's last commit,** and no real Prometheus has watched one. The full drains of the outage are of de2000b6.
-4. **`.ci/sweeps cases` has never passed in one run.** Two cases miss their limits of time when 32 run at once on four cores, and hold alone. `group_retried_with_other_members` hung once, untraced. The script skips the polyglot cases when a Python one fails. `release` and `timed` were not run.
-5. [The limits](../docs/limits.md#the-ledger-knows-only-what-you-tell-it) name the ways in which a step can still finish without a refused second call, and a fallback mail that can stand beside a late refund. Those have no expected failure. Nor have OC5, VC3 and VC7.
-6. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores. [The outside record](outside-check.md) has no adapters, wrong clocks, damaged files or peak load.
-7. `.ci/run` takes about 23 minutes, for a goal of 20. The simulator's 14 set the length of its first stage. [Part of the turns](task-parts.md) is still in `ledger`.
-8. A second fresh reader restated 40 of 49 paragraphs of the rewritten pages. The other nine were reworded, and not read again. `protocol.md` did worst, with 7 of 10.
+## The finds of 0.10.0
+
+| Landing | Testers | Finds | Bred by a fix |
+| --- | --- | --: | --: |
+| First | Three on 0.9.0 and the first fixes: a record with holds, captures, accounts and deadlines; money through each client; the tools on six nodes | 29 | 3 |
+| First | Four on the fixes: the gateway and unsent calls, the money rules, the nodes and tools, the adapters | 49 | 27, and 8 more in part |
+
+No tester saw an acknowledged write lost. Their own checkers and loads are not in this repository, but for the scripts of the bugs that stay open.
+
+These fixes trade a wrong answer for a refusal or a listing of some right programs. Each deserves a better cure.
+
+- A fixed addition with tax leaves its charge listed after a booking has changed.
+- A job that only repeats an amount which is known to be wrong (XM3, XM7) never finishes.
+- A reconciled swap with no `replaces` is UNDONE (U703, which withdrew O711's fix).
+- The MCP proxy asks a task that rightly pays first for `despite`, once (XM13).
+- A key that must use a budget cannot bring an `outside_sale` (XA4).
+
+These leads could be losses or wrong answers, and nobody had time for them. They were read, and not run, unless they say otherwise.
+
+- An `add` with no needs pays for a flight, and the money stays wrong after the charge is replaced.
+- Under load, one card once counted 200 too much, and one limit was passed by 18, probably after a failed capture. Neither is traced.
+- A `unique` check judges a record by the fields that it shares with the request, which is evidence and no proof.
+- A credential is not masked in an MCP result, and an answer from an MCP command has no bound.
+- A salvage drops the calls that only the earlier of two histories has. A backup takes a compacted log for no loss.
+- A provider's queue keeps a rolled-back partition's checks for up to 8 s, and they are not search-only.
+- A limit that was lowered in a lost history is high again after the hold.
+- The leader may change between two pieces of an attempt's end, and a fenced tool may read its token long after the bound ([unsent calls](unsent-calls.md#what-is-left)).
+- A protected mail whose call runs a one-step `generateText` counts as failed after it has been sent. That was run once.
+- The leads of the testers of 0.9.0 on stalls, crashes and restores were mostly not tried.
 
 ## Speed, scale and failures
 

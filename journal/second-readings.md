@@ -222,3 +222,18 @@ The 133 Python cases then ran once at 96ecd543, with every `Invalid` logged, to 
 | `bench/stalls memory` forgives FENCED | Refused, since a fenced claim then counted as taken. It now forgives only a repeated release. |
 | The simulator leaves a Begin's `queued_ms` out of its comparison | Accepted. It bounds that new field by the time for which the call was open. |
 | The exhaustive check's judge gains a run in which a declined replacement is asked for twice | Weaker. No crash-free run of that program ends with both the room and the mail that says there is none. |
+
+## 0.10.0
+
+Each reader was a model that had not written the change. They read, and ran nothing unless it says so.
+
+| Test or judge | Verdict |
+| --- | --- |
+| `.ci/released`, `test/upgrade`, `test/fixture`, `test/backup`, `test/planted` | As strict or stricter. The last release is 0.9.0, with no skipped scenario. |
+| `test/model`, the exhaustive check's worker, the simulator's mails and agents, the ledger's scenarios | As strict. One `tell` line had become empty, as for a grant, and has gained a `why`. |
+| The simulator's audit of LOST | Weaker at first: a planted needless LOST passed 300 seeds. It was tightened twice. |
+| The simulator's full disks | Weaker at first, since every seed had a small backlog. Half have the default again. |
+| `TestARetryIsHandedBothHalvesOfItsImportedSwap` | Weaker on purpose: O711's case is now UNDONE and listed. |
+| The tests of the gateway, the proxy and the Vercel adapter | As strict or stricter |
+| XR3's script | It rejected the cure of XR5, after which the node has room again. Its replacement only keeps the disk full, and has the same verdict. |
+| XK8's script | It broke, since TypeScript now refuses a generator in `protect`. Its replacement only makes that call inside the run. |
