@@ -25,7 +25,7 @@ MIB = 1 << 20
 class Faults:
     KINDS = """
         crash term crash_most crash_all reboot all_reboot
-        freeze freeze_all long_outage stutter starve
+        freeze freeze_all stutter starve
         cut_off cut_link cut_all mute deaf split flap slow_links
         lossy lossy_all unreachable
         slow_drives hang hang_all failing_drives
@@ -34,7 +34,7 @@ class Faults:
         full_one full_all full_rebuild
     """.split()  # noqa: SIM905 - A row for each family
     OF_MEMBERS = ["add", "drain", "remove"]  # noqa: RUF012
-    ON_REQUEST = ["hold", "lying_drives"]  # noqa: RUF012
+    ON_REQUEST = ["hold", "long_outage", "lying_drives"]  # noqa: RUF012
 
     def __init__(self, cluster: Machines, seed: int, kinds: list[str], replicas: int) -> None:
         self.cluster, self.dice, self.kinds, self.replicas = cluster, random.Random(seed), kinds, replicas

@@ -11,6 +11,9 @@ import (
 // In these seeds, disks have a size, and fill together or alone.
 const firstSeedWithFullDisks = 33_000_000_000
 
+// From this one of them on, little may wait for a node's log.
+const firstSeedWithSmallBacklog = 33_500_000_000
+
 func hasFullDisks(seed uint64) bool { return seed/1e9 == firstSeedWithFullDisks/1e9 }
 
 const diskReserve = 32 << 10
@@ -26,7 +29,7 @@ func (s *shape) shapeForFullDisks(seed uint64) {
 	}
 	faults := []fault{{"all disks fill together", fillUp(all)}, {"some disks fill", fillUp((*world).some)}}
 	s.faults = append(s.faults, slices.Repeat(faults, 1+len(s.faults)/8)...)
-	if seed%2 == 1 {
+	if seed >= firstSeedWithSmallBacklog {
 		s.backlogBytes = 4 << 10 // So replicas drop appends beside any slow write.
 	}
 }

@@ -20,7 +20,7 @@ LEAST = {
     "claims that fell in doubt": 0.2,
     "zombie commits tried": 0.02,
     "requests begun with no majority": 0.1,
-    "assumed calls": 0.1,
+    "mails: assumed calls": 0.1,
     "sales whose money is exact": 0.5,
     **{f"grants to {sdk}": 1 for sdk in SDKS},
     **{f"cancellations by {sdk}": 0.02 for sdk in SDKS},
@@ -31,9 +31,10 @@ def sdk_of(event):
     return event["w"].split("/")[1].split("-")[0]
 
 
-def judge(name, events, run, counts):
+def judge(name, events, run, totals):
     if not events["final"] or events["final"][0]["err"] not in ("", "CLOSED"):
         return [("unreadable at the end", name)]
+    counts = collections.Counter()
     task = Task(events, run, counts)
     counts["tasks"] += 1
     counts.update(f"grants to {sdk_of(e)}" for e in events["grant"])
@@ -42,6 +43,8 @@ def judge(name, events, run, counts):
     of_bookings = promises.CHECKS_OF_BOOKINGS + (sales if task.settings.get("sale") else contests).CHECKS
     for check in promises.CHECKS + (mails.CHECKS if task.settings.get("mail") else of_bookings):
         check(task)
+    prefix = "mails: " if task.settings.get("mail") else ""  # Mails make up for no shortage of bookings.
+    totals.update({prefix + what: count for what, count in counts.items()})
     return task.complaints
 
 
