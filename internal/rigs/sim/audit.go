@@ -97,19 +97,29 @@ func (w *world) staysListed(c *v1.Claim, end v1.LooseEnd) bool {
 }
 
 // followsEarlierRequest reports whether the books have a cancelled booking in a claim's lineage that another step made, or its own
-// step before it was reopened, and no later one that stands.
-func (w *world) followsEarlierRequest(c *v1.Claim, reopened uint64) (follows bool) {
+// step before it was reopened, and no later one that makes up for it.
+func (w *world) followsEarlierRequest(c *v1.Claim, reopened uint64) bool {
+	var earlier *v1.Claim
+	var later []*v1.Claim
 	for _, b := range w.orderOf(c).trip.bookings {
 		other := w.model.task(c.Task).Claim(b.token)
 		if other.GetCommitSeq() == 0 || cmp.Or(other.Lineage, other.Token) != c.Lineage {
 			continue
 		}
 		if other.Fence > c.Fence && other.State == v1.ClaimState_CLAIM_STATE_COMMITTED {
-			return false
+			later = append(later, other)
 		}
-		follows = follows || other.Fence < c.Fence && b.cancelled && (other.Step != c.Step || other.Epoch <= reopened)
+		if other.Fence < c.Fence && b.cancelled && (other.Step != c.Step || other.Epoch <= reopened) {
+			earlier = other
+		}
 	}
-	return follows
+	return earlier != nil && !slices.ContainsFunc(later, func(l *v1.Claim) bool { return l.Step == c.Step || covers(l, c) || covers(l, earlier) })
+}
+
+// covers reports whether one claim has all the days of another. Days 4 to 6 do not make up for 5 to 7.
+func covers(a, b *v1.Claim) bool {
+	outer, inner := a.Intent.Span, b.Intent.Span
+	return outer == nil || inner == nil || outer.From <= inner.From && inner.To <= outer.To
 }
 
 func (w *world) unansweredCall() string {

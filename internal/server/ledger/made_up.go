@@ -20,13 +20,21 @@ func (t rulebook) onlyPartlyMadeUp(gone *claim, w want) bool {
 		return false
 	}
 	if w == wantedItself {
-		return gone.spanned && leavesAGap(gone.heldSlot(), later)
+		return gone.spanned && leavesAGap(gone.heldSlot(), later) && !t.restoresWhatItReplaced(gone, later)
 	}
 	unpaid, _ := t.unpaidBy(gone)
 	otherCurrency := func(c *claim) bool { return !requests.SameCurrency(c.currency(), gone.currency()) }
 	unpriced := func(c *claim) bool { return c.amount == 0 }
 	return totalOf(later) < min(gone.amount, totalOf(unpaid)-t.refundedOf(gone)) &&
 		!slices.ContainsFunc(later, otherCurrency) && !slices.ContainsFunc(later, unpriced)
+}
+
+// restoresWhatItReplaced reports whether later effects cover the room whose place a rolled-back one had taken: May is booked again,
+// after a move to June that was taken back.
+func (t rulebook) restoresWhatItReplaced(gone *claim, later []*claim) bool {
+	before := t.lastMade(t.graph.at(t.graph.original(gone.at)).previous)
+	rolledBack := gone.cancelledBy != 0 && t.cancellerOf(gone) == gone.stepName && !t.graph.at(gone.at).vacated
+	return before != nil && rolledBack && t.tookEarlierPlace(gone) && !leavesAGap(before.heldSlot(), later)
 }
 
 // wasMeantFor reports whether a later effect names the one that has gone, says what it pays for, or is of a step that dealt with it.

@@ -21,6 +21,8 @@ func (t rulebook) objectionToUndoing(s *step, named *claim, isRollback bool) *ob
 		o.claims[1] = t.baseOf(o.claims[1])
 	}
 	switch purpose := named.purpose(); {
+	case t.heir(o.claims[1]).at != sale.at:
+		// The other step's part had ended by the time that this one was made, so no other token names the sale.
 	case named.stepName != s.name:
 		if isRollback && named.stepName != limits.DefaultImportStep { // An import with no step may be this one's.
 			return o

@@ -153,7 +153,8 @@ func (x *call) listAsStopped(s *step, claims ...*claim) {
 			continue
 		}
 		x.setEnds(c, c.ends|endStopped)
-		if x.stoppedStepOf(c) != s.name {
+		// A live step's Finish takes off the list only what is noted.
+		if x.stoppedStepOf(c) != s.name || s.live() && x.graph.at(c.at).trouble().stoppedStep == "" {
 			x.note(0, c.at, &wire.Note{StoppedStep: s.name})
 		}
 	}
