@@ -6,9 +6,9 @@
 
 1. **Wrong and unlisted:** [YM3](bugs/open/YM3-a-retry-still-pays-for-a-room-that-it-did-not-get.md), [XM9](bugs/open/XM9-a-models-loop-pays-a-respelled-payee-twice.md) and [YC9](bugs/open/YC9-a-refunded-pending-charge-fails-unlisted.md). Each page says what was tried. [YO9](bugs/open/YO9-an-import-in-a-partial-hold-counts-at-no-card.md) passes a limit.
 2. **[OU1](bugs/open/OU1-slow-calls-begin-no-outage.md)** still fences healthy attempts on the fleet, and nobody knows why.
-3. **No tester has seen the last fixes:** the second round of the money rules (YM1 to YM16) had only its finds' scripts run again. So had YG16, YG17, YR4 to YR6, the YA fixes, and the relay's test of a restore.
+3. **No tester has seen the last fixes:** the second round of the money rules (YM1 to YM16) had only its finds' scripts run again. So had YG16, YG17, YR4 to YR6, the YA fixes, YM17 to YM19, and the relay's test of a restore.
 4. **Nothing has measured what 0.10.0 costs the fleet or the gateway.** Only [the Mark of a start](unsent-calls.md#the-cost) was timed, on a busy machine.
-5. **Not run on 0.10.0:** `.ci/sweeps`, all of `test/cases`, the scripts of `test/failures` but the outage's, each stated limit at its size, a full disk for 30 minutes, and an overload with a rack lost. Many finds' controls were not run again.
+5. **Not run on 0.10.0:** `.ci/sweeps`, the polyglot cases, the scripts of `test/failures` but the outage's, each stated limit at its size, a full disk for 30 minutes, and an overload with a rack lost. Many finds' controls were not run again. On overloaded cores 131 of the 135 Python cases held. One failure is YM20, one held when run again, one lacked Caddy, and one missed a deadline of 1 s. There 26 of 600 trips with seed 7 failed, and the one that was read had lost a lease of 2 s.
 6. **Level 6's rules are still there,** and `ledger` has grown by about 1,200 lines. N615, SP2, L201, RQ1, VD6, VD2, VE9 and J18 had no new attempt.
 7. **The manual's failing commands, and the contradictions between its pages, are not settled.** Nor are the gaps of the outside judges in [OC5](bugs/OC5-complaints-of-the-last-record.md)'s fourth and sixth rows, or the second readings of LE10, TG5 and the generator's warm-up.
 8. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores. The simulator has no entries near the largest size, and no general guard keeps such an entry from being proposed.
@@ -24,6 +24,7 @@ No tester saw an acknowledged write lost. Their own checkers and loads are not i
 
 These fixes trade a wrong answer for a refusal or a listing of some right programs. Each deserves a better cure.
 
+- A LangGraph agent that charges again after a handoff is `Unmet` ([YM20](bugs/open/YM20-a-charge-after-a-handoff-is-unmet.md)).
 - A fixed addition with tax leaves its charge listed after a booking has changed.
 - A job that only repeats an amount which is known to be wrong (XM3, XM7) never finishes.
 - A reconciled swap with no `replaces` is UNDONE (U703, which withdrew O711's fix).
@@ -41,6 +42,7 @@ These leads could be losses or wrong answers, and nobody had time for them. They
 - A limit that was lowered in a lost history is high again after the hold.
 - The leader may change between two pieces of an attempt's end, and a fenced tool may read its token long after the bound ([unsent calls](unsent-calls.md#what-is-left)).
 - A protected mail whose call runs a one-step `generateText` counts as failed after it has been sent. That was run once.
+- In the adapters: Vercel's `hasToolCall` finishes on arguments that are invalid, a declined yes is forgotten after a later no, and TypeScript's `pause` refuses an object with no prototype.
 - The leads of the testers of 0.9.0 on stalls, crashes and restores were mostly not tried.
 
 ## Speed, scale and failures

@@ -232,8 +232,14 @@ Each reader was a model that had not written the change. They read, and ran noth
 | `.ci/released`, `test/upgrade`, `test/fixture`, `test/backup`, `test/planted` | As strict or stricter. The last release is 0.9.0, with no skipped scenario. |
 | `test/model`, the exhaustive check's worker, the simulator's mails and agents, the ledger's scenarios | As strict. One `tell` line had become empty, as for a grant, and has gained a `why`. |
 | The simulator's audit of LOST | Weaker at first: a planted needless LOST passed 300 seeds. It was tightened twice. |
-| The simulator's full disks | Weaker at first, since every seed had a small backlog. Half have the default again. |
+| The simulator's full disks | Weaker at first, since its seeds had a small backlog. All have the default again, and 100 new seeds have the small one. One of those found YM18. |
 | `TestARetryIsHandedBothHalvesOfItsImportedSwap` | Weaker on purpose: O711's case is now UNDONE and listed. |
 | The tests of the gateway, the proxy and the Vercel adapter | As strict or stricter |
 | XR3's script | It rejected the cure of XR5, after which the node has room again. Its replacement only keeps the disk full, and has the same verdict. |
 | XK8's script | It broke, since TypeScript now refuses a generator in `protect`. Its replacement only makes that call inside the run. |
+| The gateway's judge | As strict, but any paused try excuses its whole slot from the new complaints. |
+| The faults of `test/checks` | Weaker at first, since `long_outage` changed each seed's faults. It is now only on request. |
+| `test/checks/sdks` | Weaker at first, since mails counted towards the floors of bookings. They are counted apart. Mails are not judged for zombies. |
+| OU1's test in `chores` | Weaker at first, since the new tests demand a pause only when memory is short. The old one is back, as an expected failure. |
+| Parked polls | Nearly as strict. The frontend's test sets its own limit, and none asserts the node's. |
+| The tests of `memory` and `room`, `fencing.txt`, the client's counts of writes, `provider_outage.py` | As strict or stricter |
