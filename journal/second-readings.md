@@ -243,3 +243,4 @@ Each reader was a model that had not written the change. They read, and ran noth
 | OU1's test in `chores` | Weaker at first, since the new tests demand a pause only when memory is short. The old one is back, as an expected failure. |
 | Parked polls | Nearly as strict. The frontend's test sets its own limit, and none asserts the node's. |
 | The tests of `memory` and `room`, `fencing.txt`, the client's counts of writes, `provider_outage.py` | As strict or stricter |
+| The simulator's audit of LOST, after seed 2872 | The old one was wrong. The new one let pass two bookings that cover the days together, and now does not. |

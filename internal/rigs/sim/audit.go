@@ -113,13 +113,21 @@ func (w *world) followsEarlierRequest(c *v1.Claim, reopened uint64) bool {
 			earlier = other
 		}
 	}
-	return earlier != nil && !slices.ContainsFunc(later, func(l *v1.Claim) bool { return l.Step == c.Step || covers(l, c) || covers(l, earlier) })
+	ownStep := slices.ContainsFunc(later, func(l *v1.Claim) bool { return l.Step == c.Step })
+	return earlier != nil && !ownStep && !cover(later, c) && !cover(later, earlier)
 }
 
-// covers reports whether one claim has all the days of another. Days 4 to 6 do not make up for 5 to 7.
-func covers(a, b *v1.Claim) bool {
-	outer, inner := a.Intent.Span, b.Intent.Span
-	return outer == nil || inner == nil || outer.From <= inner.From && inner.To <= outer.To
+// cover reports whether some claims have all the days of another between them. Days 4 to 6 do not make up for 5 to 7.
+func cover(some []*v1.Claim, c *v1.Claim) bool {
+	days := c.Intent.Span
+	for day := days.GetFrom(); day < days.GetTo(); day++ {
+		if !slices.ContainsFunc(some, func(l *v1.Claim) bool {
+			return l.Intent.Span == nil || l.Intent.Span.From <= day && day < l.Intent.Span.To
+		}) {
+			return false
+		}
+	}
+	return len(some) > 0
 }
 
 func (w *world) unansweredCall() string {

@@ -32,9 +32,9 @@ func (t rulebook) onlyPartlyMadeUp(gone *claim, w want) bool {
 // restoresWhatItReplaced reports whether later effects cover the room whose place a rolled-back one had taken: May is booked again,
 // after a move to June that was taken back.
 func (t rulebook) restoresWhatItReplaced(gone *claim, later []*claim) bool {
-	before := t.lastMade(t.graph.at(t.graph.original(gone.at)).previous)
+	before := t.earlierInPlaceOf(gone)
 	rolledBack := gone.cancelledBy != 0 && t.cancellerOf(gone) == gone.stepName && !t.graph.at(gone.at).vacated
-	return before != nil && rolledBack && t.tookEarlierPlace(gone) && !leavesAGap(before.heldSlot(), later)
+	return before != nil && rolledBack && !leavesAGap(before.heldSlot(), later)
 }
 
 // wasMeantFor reports whether a later effect names the one that has gone, says what it pays for, or is of a step that dealt with it.

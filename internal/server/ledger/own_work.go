@@ -20,9 +20,13 @@ func (t rulebook) objectionToUndoing(s *step, named *claim, isRollback bool) *ob
 	for o.claims[1].stepName == s.name {
 		o.claims[1] = t.baseOf(o.claims[1])
 	}
+	if t.heir(o.claims[1]).at != sale.at { // That part had ended by the time that this one was made, so it no longer names the sale.
+		if sale.stepName == s.name {
+			return nil
+		}
+		o.claims[1] = sale
+	}
 	switch purpose := named.purpose(); {
-	case t.heir(o.claims[1]).at != sale.at:
-		// The other step's part had ended by the time that this one was made, so no other token names the sale.
 	case named.stepName != s.name:
 		if isRollback && named.stepName != limits.DefaultImportStep { // An import with no step may be this one's.
 			return o
@@ -35,9 +39,9 @@ func (t rulebook) objectionToUndoing(s *step, named *claim, isRollback bool) *ob
 	return nil
 }
 
-// tookEarlierPlace reports whether a sale is its step's successor to the room or the payment of an earlier request, which the step
-// cancelled or found lost. If the step rolls the sale back, it is wanted in that one's place.
-func (t rulebook) tookEarlierPlace(c *claim) bool {
+// earlierInPlaceOf returns the room or the payment of an earlier request, which a sale's step cancelled or found lost, and followed
+// with the sale. It may be nil. If the step rolls the sale back, that is wanted in the earlier one's place.
+func (t rulebook) earlierInPlaceOf(c *claim) *claim {
 	s, own := t.mustFindStep(c.stepName), t.graph.original(c.at)
 	for before := range t.members(t.graph.at(own).previous) {
 		if before.commitSeq == 0 || before.stepName == s.name && before.at > s.order() {
@@ -46,15 +50,20 @@ func (t rulebook) tookEarlierPlace(c *claim) bool {
 		}
 		before = t.heir(before)
 		wasUnlisted := before.state == compensated && before.last > own // By the step's own effect.
-		return wasUnlisted || before.isLeaving() && t.cancellerOf(before) == s.name
+		if wasUnlisted || before.isLeaving() && t.cancellerOf(before) == s.name {
+			return before
+		}
+		break
 	}
-	return false
+	return nil
 }
 
 // outlastsRollback reports whether a sale is still wanted once its step has rolled it back, as when another step has paid with it.
 func (t rulebook) outlastsRollback(c *claim) bool {
 	parts := t.partsOf(c)
-	return t.tookEarlierPlace(c) || t.isPayment(c) && slices.ContainsFunc(parts, func(part *claim) bool {
+	first := t.firstPart(c)
+	followsEndedPart := first.stepName != c.stepName && t.heir(first).at != t.heir(c).at
+	return t.earlierInPlaceOf(c) != nil || followsEndedPart || t.isPayment(c) && slices.ContainsFunc(parts, func(part *claim) bool {
 		return part.stepName != parts[0].stepName && requests.IsFollowUp(part.purpose()) && part.stated.key != "" && !part.givesBack() && !part.failed() && part.details().own > 0
 	})
 }
