@@ -6,7 +6,7 @@
 
 1. **Wrong and unlisted:** [YM3](bugs/open/YM3-a-retry-still-pays-for-a-room-that-it-did-not-get.md), [XM9](bugs/open/XM9-a-models-loop-pays-a-respelled-payee-twice.md) and [YC9](bugs/open/YC9-a-refunded-pending-charge-fails-unlisted.md). Each page says what was tried. [YO9](bugs/open/YO9-an-import-in-a-partial-hold-counts-at-no-card.md) passes a limit.
 2. **[OU1](bugs/open/OU1-slow-calls-begin-no-outage.md)** still fences healthy attempts on the fleet, and nobody knows why.
-3. **No tester has seen the last fixes:** the second round of the money rules (YM1 to YM16) had only its finds' scripts run again. So had YG16, YG17, YR4 to YR6, the YA fixes, YM17 to YM19, and the relay's test of a restore.
+3. **No tester has seen the last fixes:** the second round of the money rules (YM1 to YM16) had only its finds' scripts run again. So had YG16, YG17, YR4 to YR6, the YA fixes, YM17 to YM22, and the relay's test of a restore.
 4. **Nothing has measured what 0.10.0 costs the fleet or the gateway.** Only [the Mark of a start](unsent-calls.md#the-cost) was timed, on a busy machine.
 5. **Not run on 0.10.0:** `.ci/sweeps`, the polyglot cases, the scripts of `test/failures` but the outage's, each stated limit at its size, a full disk for 30 minutes, and an overload with a rack lost. Many finds' controls were not run again. On overloaded cores 131 of the 135 Python cases held. One failure is YM20, one held when run again, one lacked Caddy, and one missed a deadline of 1 s. There 26 of 600 trips with seed 7 failed, and the one that was read had lost a lease of 2 s.
 6. **Level 6's rules are still there,** and `ledger` has grown by about 1,200 lines. N615, SP2, L201, RQ1, VD6, VD2, VE9 and J18 had no new attempt.

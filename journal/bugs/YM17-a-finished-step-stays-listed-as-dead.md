@@ -8,4 +8,4 @@ The simulator found it. It came with the fix of YM11. A step was refused the can
 
 **Fix.** A live step's listing is always noted.
 
-**Test.** The last scenarios in `own_work.txt`, and seeds 17000000258, 12000000451 and 31000000258.
+**Test.** The scenarios in `own_work.txt`, and seeds 17000000258, 12000000451 and 31000000258.

@@ -8,4 +8,4 @@ The simulator found it. It came with the fix of XM4. A charge ended while anothe
 
 **Fix.** If it no longer does, the step's own token may cancel what is left, and its rollback is listed as LOST. The first try listed it only as CANCEL_UNPROVEN, which a second reader saw.
 
-**Test.** The last scenarios in `own_work.txt`, and seed 33500000031.
+**Test.** The scenarios in `own_work.txt`, and seed 33500000031.

@@ -8,4 +8,4 @@ The simulator found it. It came with the fix of XM5. A move from May to June was
 
 **Fix.** So can those of the room that it had replaced. If June had been committed, May's new room is not of its lineage, and a person must still settle the listing.
 
-**Test.** The last scenarios in `own_work.txt`, and seed 13000000163. Seed 2872 showed that the judge asked too much: days 4 to 6 do not make up for 5 to 7.
+**Test.** The scenarios in `own_work.txt`, and seed 13000000163. Seed 2872 showed that the judge asked too much: days 4 to 6 do not make up for 5 to 7.

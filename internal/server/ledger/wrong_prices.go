@@ -103,18 +103,26 @@ func (t rulebook) otherWorkOf(s *step, amount int64, kept []*claim) (hasBooking,
 func (t rulebook) ruleOnDifference(asked int64, v *claimVerdict) claimRuling {
 	s, sale := v.step, v.base
 	difference, changed := t.paidMeanwhile(s, sale)
-	if twin := cmp.Or(t.paidByChanger(s, sale), t.mendedMeanwhile(asked, v)); twin != nil {
+	if twin := cmp.Or(t.paidByChanger(s, sale), t.mendedMeanwhile(asked, v), t.paidInReplacedSale(v)); twin != nil {
 		difference, changed = twin.stated.asked, true
 	}
+	forNothingElse := !slices.ContainsFunc(v.needs, func(c *claim) bool { return !t.hasBase(sale.at, c) })
+	if t.chargeHasItsBooking(asked, v) {
+		difference, changed = asked, true
+		// Needs that name all rooms may reach another step's new one, which the add is for only if that is its price.
+		isItsPrice := func(c *claim) bool { return c.amount == asked && !t.hasBase(sale.at, c) }
+		forNothingElse = forNothingElse || !slices.ContainsFunc(v.needs, isItsPrice) && !t.hasUnneededBooking(s)
+	}
+	v.doubtful = v.doubtful || t.differsFromUnpaid(asked, v)
 	if difference == 0 || plus(v.atGrant.totals().paid, t.refundedOf(sale)) == totalOf(t.standingNeeds(sale)) {
 		return claimGranted
 	}
-	if !slices.ContainsFunc(v.needs, func(c *claim) bool { return !t.hasBase(sale.at, c) }) { // Or it is for something else.
+	if forNothingElse {
 		if seen := t.viewOf(s, v.request.Seen); asked == difference && !slices.Contains(seen.known, sale.at) {
 			v.objection = &objection{kind: differencePaid, claims: []*claim{sale}, view: seen, shown: []offset{sale.at}}
 			return claimObjected
 		}
-		v.doubtful = changed || asked > difference/2
+		v.doubtful = v.doubtful || changed || asked > difference/2
 	}
 	return claimGranted
 }
