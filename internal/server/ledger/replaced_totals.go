@@ -24,7 +24,7 @@ func (t rulebook) paidInReplacedSale(v *claimVerdict) *claim {
 	return nil
 }
 
-// chargeHasItsBooking reports whether a step would add just the price of its booking, or the rise in that, although a replacing
+// chargeHasItsBooking reports whether a step would add the price of its booking, or more, or the rise in it, although a replacing
 // charge has paid for the booking in full.
 func (t rulebook) chargeHasItsBooking(asked int64, v *claimVerdict) bool {
 	charge := t.graph.original(v.base.at)
@@ -34,7 +34,7 @@ func (t rulebook) chargeHasItsBooking(asked int64, v *claimVerdict) bool {
 	s := v.step
 	isInIt := func(c *claim) bool {
 		return c.state == committed && t.isBooking(c) && t.hasBase(charge, c) &&
-			(c.amount == asked || c.stepName == s.name && t.priceChangeBy(s.name, v.base) == asked)
+			(c.amount == asked || c.stepName == s.name && (c.amount < asked || t.priceChangeBy(s.name, v.base) == asked))
 	}
 	handed, own := s.linked(linkRelies), s.claims[max(len(s.claims)-callsSearched, 0):]
 	return slices.ContainsFunc(handed[:min(len(handed), callsSearched)], func(at offset) bool { return isInIt(t.claimAt(at)) }) ||
