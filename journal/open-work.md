@@ -12,6 +12,7 @@
 6. **Level 6's rules are still there,** and `ledger` has grown by about 1,200 lines. N615, SP2, L201, RQ1, VD6, VD2, VE9 and J18 had no new attempt.
 7. **The manual's failing commands, and the contradictions between its pages, are not settled.** Nor are the gaps of the outside judges in [OC5](bugs/OC5-complaints-of-the-last-record.md)'s fourth and sixth rows, or the second readings of LE10, TG5 and the generator's warm-up.
 8. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores. The simulator has no entries near the largest size, and no general guard keeps such an entry from being proposed.
+9. **[YM22](bugs/YM22-an-add-pays-again-after-its-charge-is-replaced.md) was mended story by story,** and only its first story has a scenario. An add's rules compare amounts in several places, where one rule should say which part has paid for each booking. The exhaustive check has not run with trips of four steps, and `test/trips` has not run since.
 
 ## The finds of 0.10.0
 
@@ -19,6 +20,8 @@
 | --- | --- | --: | --: |
 | First | Three on 0.9.0 and the first fixes: a record with holds, captures, accounts and deadlines; money through each client; the tools on six nodes | 29 | 3 |
 | First | Four on the fixes: the gateway and unsent calls, the money rules, the nodes and tools, the adapters | 49 | 27, and 8 more in part |
+
+The first whole CI run on these fixes failed in the simulator and the exhaustive check, whose full sizes nobody had run on them. That gave YM17 to YM19, YM21 and YM22.
 
 No tester saw an acknowledged write lost. Their own checkers and loads are not in this repository, but for the scripts of the bugs that stay open.
 
