@@ -15,7 +15,7 @@ func (t rulebook) paidInReplacedSale(v *claimVerdict) *claim {
 		}
 		sale = t.heir(t.claimAt(before))
 		for _, part := range t.partsOf(sale) {
-			isTwin := part.stated.key == v.stated.key && part.stepName != v.step.name && !part.failed() && !part.givesBack()
+			isTwin := part.stated != nil && part.stated.key == v.stated.key && part.stepName != v.step.name && !part.failed() && !part.givesBack()
 			if isTwin && slices.ContainsFunc(needs, func(c *claim) bool { return c.stepName == part.stepName || c.amount == part.stated.asked }) {
 				return part
 			}
@@ -25,11 +25,11 @@ func (t rulebook) paidInReplacedSale(v *claimVerdict) *claim {
 }
 
 // chargeHasItsBooking reports whether a step would add the price of its booking, or more, or the rise in it, although a replacing
-// charge has paid for the booking in full.
-func (t rulebook) chargeHasItsBooking(asked int64, v *claimVerdict) bool {
+// charge has paid for the booking in full. The step may have made the booking, or been handed it.
+func (t rulebook) chargeHasItsBooking(asked int64, v *claimVerdict) (made, wasHanded bool) {
 	charge := t.graph.original(v.base.at)
 	if t.graph.at(charge).predecessor() == 0 || plus(v.base.totals().paid, t.refundedOf(v.base)) < totalOf(t.standingNeeds(v.base)) {
-		return false
+		return false, false
 	}
 	s := v.step
 	isInIt := func(c *claim) bool {
@@ -37,8 +37,8 @@ func (t rulebook) chargeHasItsBooking(asked int64, v *claimVerdict) bool {
 			(c.amount == asked || c.stepName == s.name && (c.amount < asked || t.priceChangeBy(s.name, v.base) == asked))
 	}
 	handed, own := s.linked(linkRelies), s.claims[max(len(s.claims)-callsSearched, 0):]
-	return slices.ContainsFunc(handed[:min(len(handed), callsSearched)], func(at offset) bool { return isInIt(t.claimAt(at)) }) ||
-		s.entry(charge) == nil && slices.ContainsFunc(own, func(e stepClaim) bool { return isInIt(t.claimOf(&e)) })
+	made = s.entry(charge) == nil && slices.ContainsFunc(own, func(e stepClaim) bool { return isInIt(t.claimOf(&e)) })
+	return made, slices.ContainsFunc(handed[:min(len(handed), callsSearched)], func(at offset) bool { return isInIt(t.claimAt(at)) })
 }
 
 // differsFromUnpaid reports whether an add may be the 150 by which a room of 450 is dearer than the one that it follows, although

@@ -107,13 +107,15 @@ func (t rulebook) ruleOnDifference(asked int64, v *claimVerdict) claimRuling {
 		difference, changed = twin.stated.asked, true
 	}
 	forNothingElse := !slices.ContainsFunc(v.needs, func(c *claim) bool { return !t.hasBase(sale.at, c) })
-	if t.chargeHasItsBooking(asked, v) {
+	made, wasHanded := t.chargeHasItsBooking(asked, v)
+	if made {
 		difference, changed = asked, true
 		// Needs that name all rooms may reach another step's new one, which the add is for only if that is its price.
 		isItsPrice := func(c *claim) bool { return c.amount == asked && !t.hasBase(sale.at, c) }
 		forNothingElse = forNothingElse || !slices.ContainsFunc(v.needs, isItsPrice) && !t.hasUnneededBooking(s)
 	}
-	v.doubtful = v.doubtful || t.differsFromUnpaid(asked, v)
+	// A turn is judged before its calls are handed anything, so a handed booking can only list the sale.
+	v.doubtful = v.doubtful || wasHanded || t.differsFromUnpaid(asked, v)
 	if difference == 0 || plus(v.atGrant.totals().paid, t.refundedOf(sale)) == totalOf(t.standingNeeds(sale)) {
 		return claimGranted
 	}
