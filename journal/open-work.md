@@ -21,7 +21,7 @@
 | First | Three on 0.9.0 and the first fixes: a record with holds, captures, accounts and deadlines; money through each client; the tools on six nodes | 29 | 3 |
 | First | Four on the fixes: the gateway and unsent calls, the money rules, the nodes and tools, the adapters | 49 | 27, and 8 more in part |
 
-The first whole CI run on these fixes failed in the simulator and the exhaustive check, whose full sizes nobody had run on them. That gave YM17 to YM19, YM21 and YM22. The next failed in the ledger's own tests, on two faults of YM22's fix, one of them a panic. Both are mended, and no whole run has followed.
+The first whole CI run on these fixes failed in the simulator and the exhaustive check, whose full sizes nobody had run on them. That gave YM17 to YM19, YM21 and YM22. The next failed in the ledger's own tests, on two faults of YM22's fix, one of them a panic. Both are mended, and no whole run has followed. In that run the disk also filled, and most parts with clocks failed. They had all passed on fb9bcf1b. Leave at least 40 GB free.
 
 No tester saw an acknowledged write lost. Their own checkers and loads are not in this repository, but for the scripts of the bugs that stay open.
 
