@@ -1,4 +1,4 @@
-"""Prints a short digest of failed parts' logs: each failed test, and its first lines.
+"""Prints a short digest of failed parts' logs: their first failed tests, and the first lines of each.
 
 Usage: digest.py PART.log...
 
@@ -12,12 +12,14 @@ from pathlib import Path
 
 # Viewers of a failed run may keep only its last 2,000 characters.
 MOST_CHARS = 1800
+MOST_FAILURES_OF_A_PART = 4
 
 GO_TEST_SPEAKS = re.compile(r"=== (?:RUN|CONT|NAME) +(\S+)")
 GO_TEST_FAILS = re.compile(r"\s*--- FAIL: (\S+)")
 GO_PACKAGE_FAILS = re.compile(r"FAIL\t(?:intentledger/)?(\S+)\s*(\[.*\])?")
 GO_CRASHES = re.compile(r"panic: |fatal error: ")
 GO_TEST_FRAME = re.compile(r"\.(Test\w+)|^\t\t(Test\S+) \(")
+NODE_ERROR = re.compile(r"\s+\w*Error\b")
 # Go's compiler and linter, pytest, Node, the simulator, the planted bugs, and the parts of .ci/released.
 OTHER_FAILS = re.compile(
     r"\S+\.go:\d+:\d+: |(FAILED|ERROR) \S+\.py|\s*✖ (?!failing tests)|seed \d+ fails|MISSED |BROKEN |== \S+ FAILED"
@@ -47,6 +49,8 @@ def failures(log: str) -> list[Failure]:
     >>> show("FAILED tests/test_a.py::test_b - assert 1 == 2\n✖ books once (3ms)\n✖ failing tests:\n✖ books once (3ms)")
     FAILED tests/test_a.py::test_b|assert 1 == 2
     ✖ books once (3ms)|
+    >>> show("✖ books once (3ms)\n✖ failing tests:\n✖ books once (3ms)\n  Error: the disk is full")
+    ✖ books once (3ms)|Error: the disk is full
     >>> show("one\ntwo\nthree\nfour")
     it ends|two three four
     """
@@ -66,6 +70,10 @@ def failures(log: str) -> list[Failure]:
         elif OTHER_FAILS.match(line):
             name, *detail = re.split(r" - |: ", line.strip(), maxsplit=1)
             found.append(Failure(name, "".join(detail)))
+        elif NODE_ERROR.match(line) and at > 0 and "✖" in lines[at - 1]:
+            found = [failure for failure in found[:-1] if failure != found[-1]] + [
+                Failure(found[-1].name, line.strip())
+            ]
     once = [failure for at, failure in enumerate(found) if failure not in found[:at]]
     return once or [Failure("it ends", " ".join(lines[-3:]))]
 
@@ -89,6 +97,16 @@ def crashed_tests(trace: list[str]) -> str:
     return " ".join(dict.fromkeys(names)) or "a crash"
 
 
+def first_few(found: list[Failure]) -> list[Failure]:
+    """Many failures mostly have one cause, and their names would leave no room for it.
+
+    >>> [failure.name for failure in first_few([Failure(name) for name in "abcdef"])]
+    ['a', 'b', 'c', 'd', 'and 2 more']
+    """
+    left_out = len(found) - MOST_FAILURES_OF_A_PART
+    return found[:MOST_FAILURES_OF_A_PART] + ([Failure(f"and {left_out} more")] if left_out > 0 else [])
+
+
 def digest(parts: dict[str, list[Failure]], most_chars: int) -> str:
     """Names are never cut. The details share the room that is left.
 
@@ -98,7 +116,7 @@ def digest(parts: dict[str, list[Failure]], most_chars: int) -> str:
     TestB: bbbbbbbbbb
     in x
     """
-    rows = [row for part, found in parts.items() for row in [Failure(f"== {part}"), *found]]
+    rows = [row for part, found in parts.items() for row in [Failure(f"== {part}"), *first_few(found)]]
     room = most_chars - sum(len(row.name) + len("\n") for row in rows)
     share = room // max(sum(1 for row in rows if row.detail), 1) - len(": ")
     return "\n".join(f"{row.name}: {row.detail[:share]}" if row.detail and share > 0 else row.name for row in rows)
