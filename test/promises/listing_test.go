@@ -56,3 +56,17 @@ func TestTheModelListsAStoppedStepWhenTheCancellerFinishes(t *testing.T) {
 	byToken, _ := checkTokens(history)
 	must(t, checkOrder(history, byToken))
 }
+
+// In this record of a real cluster, a call of step c is declined, and c is then refused the cancel of what a later step has booked.
+func TestARefusedCancelMustListWhatWasBookedMeanwhile(t *testing.T) {
+	history, err := load("testdata/refused_cancel.jsonl")
+	must(t, err)
+	must(t, errors.Join(check(history)...))
+
+	for i, e := range history {
+		history[i].Reply.Open = slices.DeleteFunc(e.Reply.Open, func(c claim) bool { return c.Step == "b" && c.State == committed })
+	}
+	if len(check(history)) == 0 {
+		t.Error("the reads after the refusal passed without the later step's booking")
+	}
+}

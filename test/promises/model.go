@@ -19,6 +19,7 @@ type choice struct {
 type stepState struct {
 	epoch, rank     int
 	order           int // Higher for a later step.
+	slotsAtBegin    int // How many claims had been granted when its last attempt began.
 	live, done      bool
 	attemptID       string
 	result          string
@@ -156,6 +157,7 @@ func (t *task) begin(req request) (string, reply) {
 			return outcome, reply{}
 		}
 		s.epoch, s.live, s.attemptID, s.rank = s.epoch+1, true, req.AttemptID, max(s.rank, req.Rank)
+		s.slotsAtBegin = len(t.slots)
 		t.begun = append(t.begun, req.AttemptID)
 	}
 	r := reply{Attempt: attempt{req.Task, req.Step, s.epoch}}
@@ -187,6 +189,7 @@ func (t *task) admit(req request) string {
 	}
 	t.fence(req.Step)
 	t.unlistRetried(req.Step)
+	t.unlistDelegated(req.Step)
 	if req.Reopen == s.epoch {
 		t.reopenUnfinished(req.Step)
 	} else {
@@ -252,6 +255,7 @@ func (t *task) finish(req request) string {
 		s.live, s.done, s.result = false, true, string(req.Result)
 		t.listUndoneBy(by.Step)
 		t.listStoppedOnChangesOf(by.Step)
+		t.unlistDelegated(by.Step)
 	}
 	return ok
 }

@@ -20,6 +20,7 @@ type slot struct {
 	cancelledBy                  string // The step that began to cancel it.
 	cancellation                 cancellation
 	diedIn                       string // Its state, while it is listed because a step died.
+	listedFor                    string // The last step that has failed, and was then refused its cancel.
 	providerKeeps, cancelRefused bool
 	passed                       bool // A close that cancels has left it standing.
 	statedByHand                 bool // A person's EXISTS is on record.

@@ -103,6 +103,28 @@ func (t *task) unlistRetried(step string) {
 	}
 }
 
+// listDelegated is for a step that may not cancel a later step's effect. If that was made during its attempt, and a call of
+// its own has failed, it may be a planner that could not pay for what its sub-agent booked.
+func (t *task) listDelegated(step string, c *slot) {
+	madeMeanwhile := slices.Contains(t.slots[t.step(step).slotsAtBegin:], *c)
+	hasFailed := t.any(func(own slot) bool { return own.owner.Step == step && own.state == void && !own.leftBehind })
+	if madeMeanwhile && hasFailed && c.state == committed {
+		c.diedIn, c.listedFor = c.state, step
+	}
+}
+
+// unlistDelegated follows that step's next Begin, or its Finish. The effect of a maker that has itself stopped stays listed.
+func (t *task) unlistDelegated(step string) {
+	for i, c := range t.slots {
+		if c.listedFor != step || c.state != committed {
+			continue
+		}
+		if maker := t.step(c.owner.Step); maker.done || maker.live {
+			t.slots[i].diedIn = ""
+		}
+	}
+}
+
 // followDeadSteps keeps a dead step's claim listed only while its moves complete what that step began.
 func (t *task) followDeadSteps() {
 	for i, c := range t.slots {

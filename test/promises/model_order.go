@@ -102,6 +102,7 @@ func (t *task) mayCancel(step string, c *slot) string {
 		return "BUSY"
 	}
 	s.refusedAsUndone = true
+	t.listDelegated(step, c)
 	return "UNDONE"
 }
 
