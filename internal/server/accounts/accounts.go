@@ -50,8 +50,10 @@ type Host interface {
 	UnixMs() int64
 	Partition() uint32
 	Routes() []*v1.Route
-	// Held reports that the partition may have lost writes. It then has no dealings with others.
+	// Held reports that the partition may have lost writes. It then has no dealings with others, but for raises.go.
 	Held() bool
+	// AwaitsRelease reports that it is held for an operator, and is neither a standby nor being restored.
+	AwaitsRelease() bool
 	// Send takes mail to a partition's leader. done is never called at once, and is given nil if that failed.
 	Send(to uint32, mail *wire.AccountMail, done func(*wire.AccountMailReply))
 	// ReadAccount is answered like Send, and also during a hold. The account is nil if nobody has set it.
@@ -77,6 +79,7 @@ type Desk struct {
 	petitions petitions
 	inbox     inbox
 	reporter  reporter
+	raiser    raiser
 }
 
 // NewDesk reads the store only if the partition has had to do with accounts. The leadership's number is not
@@ -86,6 +89,7 @@ func NewDesk(kept *Kept, host Host, leadership uint64) *Desk {
 	d.book = book{Kept: kept, host: host, rows: map[string]*row{}, limits: map[string]*limit{}}
 	d.teller = teller{Kept: kept, host: host, leadership: leadership, lines: map[string]*line{}, routes: map[uint32]*route{}}
 	d.petitions.teller, d.inbox.book, d.reporter = &d.teller, &d.book, reporter{Kept: kept, host: host}
+	d.raiser = raiser{Kept: kept, teller: &d.teller, host: host}
 	if kept.used {
 		d.book.loadRows()
 		d.teller.loadLines()
@@ -96,6 +100,9 @@ func NewDesk(kept *Kept, host Host, leadership uint64) *Desk {
 // PositionMoved implements ledger.AccountListener.
 func (d *Desk) PositionMoved(task ledger.Key, place ledger.Place, before, after int64) {
 	d.teller.moved(lineName{task, place}, before, after)
+	if d.host.AwaitsRelease() {
+		d.raiser.moved(lineName{task, place}, before, after)
+	}
 }
 
 // AccountSet implements ledger.AccountListener.
@@ -113,6 +120,9 @@ func (d *Desk) Receive(mail *wire.AccountMail, ready func(stillLeads bool)) { d.
 
 // Judge takes mail that is not about a holder, as part of an entry. The reply must wait for that entry's commit.
 func (d *Desk) Judge(mail *wire.AccountMail) *wire.Reply {
+	if len(mail.Raises) > 0 {
+		return &wire.Reply{AccountMail: d.book.takeRaises(mail)}
+	}
 	if mail.Report != nil && !d.host.Held() {
 		d.Recount(mail.Recount)
 	}
@@ -134,6 +144,7 @@ func (d *Desk) Judge(mail *wire.AccountMail) *wire.Reply {
 // EndEntry appends the records that the entry has changed. Committed must follow, once for each entry and in order.
 func (d *Desk) EndEntry(list []facts.Record) []facts.Record {
 	d.reporter.endEntry()
+	d.raiser.endEntry()
 	d.teller.endEntry()
 	if !d.used && d.table.Changed() {
 		d.setState(0, true)
@@ -152,6 +163,8 @@ func (d *Desk) Tick() {
 		d.reporter.tick(now)
 		d.teller.tick()
 		d.book.remind(now)
+	} else if d.host.AwaitsRelease() {
+		d.raiser.tick(now)
 	}
 }
 

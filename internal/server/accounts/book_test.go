@@ -52,6 +52,7 @@ func (p *lone) UnixMs() int64           { return p.unixMs }
 func (p *lone) Partition() uint32       { return 1 }
 func (p *lone) Routes() []*v1.Route     { return []*v1.Route{{Partition: 1}} }
 func (p *lone) Held() bool              { return false }
+func (p *lone) AwaitsRelease() bool     { return false }
 func (p *lone) Fetch(read, done func()) { read(); done() }
 func (p *lone) WantEntry()              {}
 func (p *lone) WantCheckpoint()         {}

@@ -68,7 +68,7 @@ func (in *inbox) noteMissing(mail *wire.AccountMail) {
 	if in.need(in.sourceKey(mail.From)); in.recount > 0 {
 		in.need(in.countKey(familyReports, ""))
 	}
-	for _, statements := range [...][]*wire.Statement{mail.Statements, mail.Report.GetLines()} {
+	for _, statements := range [...][]*wire.Statement{mail.Statements, mail.Report.GetLines(), mail.Raises} {
 		for _, s := range statements {
 			in.needAccount(parseLine(unsafe.String(unsafe.SliceData(s.Line), len(s.Line))))
 		}

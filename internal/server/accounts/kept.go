@@ -27,6 +27,7 @@ import (
 //	    'o' | namespace: text | account        1, if the limit has been passed
 //	    'l' | namespace: text | account: text | [from: int]                a page of slots
 //	    'x' | line                             1, if its slot overlapped another task's
+//	    'z' | partition: 4 bytes, big-endian | line                        a raise that is owed to that partition
 //
 // A line is namespace: text | place | task.
 const (
@@ -50,6 +51,7 @@ const (
 	familyOver     family = 'o'
 	familySlots    family = 'l'
 	familyOverlap  family = 'x'
+	familyRaise    family = 'z'
 )
 
 // present is the value of a record whose key says all.

@@ -46,6 +46,8 @@ func (d *accountDesk) Held() bool          { return d.p.tasks.Env.Held }
 func (d *accountDesk) WantCheckpoint()     { d.p.replica.CheckpointSoon() }
 func (d *accountDesk) WantEntry()          { d.p.judgeSomething() }
 
+func (d *accountDesk) AwaitsRelease() bool { return d.p.hold.State == v1.HoldState_HOLD_STATE_HELD }
+
 func (d *accountDesk) Counts() *tally.AccountCounts { return d.p.host.AccountCounts() }
 
 func (d *accountDesk) Send(to uint32, mail *wire.AccountMail, done func(*wire.AccountMailReply)) {

@@ -85,7 +85,7 @@ func (NoBecause) EnumDescriptor() ([]byte, []int) {
 	return file_wire_accounts_proto_rawDescGZIP(), []int{0}
 }
 
-// It has one of statements, reminders, report and holder.
+// It has one of statements, reminders, report, holder and raises.
 type AccountMail struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	From    uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`       // A partition.
@@ -97,6 +97,7 @@ type AccountMail struct {
 	Reminders     [][]byte       `protobuf:"bytes,6,rep,name=reminders,proto3" json:"reminders,omitempty"` // Lines whose rows have been open for long.
 	Report        *RecountReport `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
 	Holder        []byte         `protobuf:"bytes,8,opt,name=holder,proto3" json:"holder,omitempty"` // The line of a slot. Its task is asked what holds that.
+	Raises        []*Statement   `protobuf:"bytes,9,rep,name=raises,proto3" json:"raises,omitempty"` // From a held partition, with only held and told. They have no serial, so 0.9.0 answers late.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +184,13 @@ func (x *AccountMail) GetReport() *RecountReport {
 func (x *AccountMail) GetHolder() []byte {
 	if x != nil {
 		return x.Holder
+	}
+	return nil
+}
+
+func (x *AccountMail) GetRaises() []*Statement {
+	if x != nil {
+		return x.Raises
 	}
 	return nil
 }
@@ -392,6 +400,7 @@ type AccountMailReply struct {
 	Open          []bool                 `protobuf:"varint,2,rep,packed,name=open,proto3" json:"open,omitempty"`                              // For each statement: the account has a row for it.
 	Refused       []*AccountNo           `protobuf:"bytes,3,rep,name=refused,proto3" json:"refused,omitempty"`                                // Every other ask has had a yes.
 	Holder        v1.ClaimState          `protobuf:"varint,4,opt,name=holder,proto3,enum=intentledger.v1.ClaimState" json:"holder,omitempty"` // UNSPECIFIED if the task does not hold the slot.
+	Recount       uint64                 `protobuf:"varint,5,opt,name=recount,proto3" json:"recount,omitempty"`                               // With late, to raises: the account's latest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +461,13 @@ func (x *AccountMailReply) GetHolder() v1.ClaimState {
 		return x.Holder
 	}
 	return v1.ClaimState(0)
+}
+
+func (x *AccountMailReply) GetRecount() uint64 {
+	if x != nil {
+		return x.Recount
+	}
+	return 0
 }
 
 type AccountNo struct {
@@ -765,7 +781,7 @@ var File_wire_accounts_proto protoreflect.FileDescriptor
 
 const file_wire_accounts_proto_rawDesc = "" +
 	"\n" +
-	"\x13wire/accounts.proto\x12\x11intentledger.wire\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\"\xa1\x02\n" +
+	"\x13wire/accounts.proto\x12\x11intentledger.wire\x1a\x1eintentledger/v1/accounts.proto\x1a\x1cintentledger/v1/ledger.proto\"\xd7\x02\n" +
 	"\vAccountMail\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x18\n" +
 	"\arecount\x18\x02 \x01(\x04R\arecount\x12\x1e\n" +
@@ -778,7 +794,8 @@ const file_wire_accounts_proto_rawDesc = "" +
 	"statements\x12\x1c\n" +
 	"\treminders\x18\x06 \x03(\fR\treminders\x128\n" +
 	"\x06report\x18\a \x01(\v2 .intentledger.wire.RecountReportR\x06report\x12\x16\n" +
-	"\x06holder\x18\b \x01(\fR\x06holder\"\x8e\x01\n" +
+	"\x06holder\x18\b \x01(\fR\x06holder\x124\n" +
+	"\x06raises\x18\t \x03(\v2\x1c.intentledger.wire.StatementR\x06raises\"\x8e\x01\n" +
 	"\tStatement\x12\x12\n" +
 	"\x04line\x18\x01 \x01(\fR\x04line\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x03R\x04held\x12\x12\n" +
@@ -793,12 +810,13 @@ const file_wire_accounts_proto_rawDesc = "" +
 	"\rfreed_amounts\x18\x04 \x03(\x03R\ffreedAmounts\"W\n" +
 	"\rRecountReport\x122\n" +
 	"\x05lines\x18\x01 \x03(\v2\x1c.intentledger.wire.StatementR\x05lines\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last\"\xa7\x01\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\"\xc1\x01\n" +
 	"\x10AccountMailReply\x12\x12\n" +
 	"\x04late\x18\x01 \x01(\bR\x04late\x12\x12\n" +
 	"\x04open\x18\x02 \x03(\bR\x04open\x126\n" +
 	"\arefused\x18\x03 \x03(\v2\x1c.intentledger.wire.AccountNoR\arefused\x123\n" +
-	"\x06holder\x18\x04 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x06holder\"\xfe\x01\n" +
+	"\x06holder\x18\x04 \x01(\x0e2\x1b.intentledger.v1.ClaimStateR\x06holder\x12\x18\n" +
+	"\arecount\x18\x05 \x01(\x04R\arecount\"\xfe\x01\n" +
 	"\tAccountNo\x12\x10\n" +
 	"\x03ask\x18\x01 \x01(\rR\x03ask\x126\n" +
 	"\abecause\x18\x02 \x01(\x0e2\x1c.intentledger.wire.NoBecauseR\abecause\x122\n" +
@@ -865,22 +883,23 @@ var file_wire_accounts_proto_goTypes = []any{
 var file_wire_accounts_proto_depIdxs = []int32{
 	2,  // 0: intentledger.wire.AccountMail.statements:type_name -> intentledger.wire.Statement
 	4,  // 1: intentledger.wire.AccountMail.report:type_name -> intentledger.wire.RecountReport
-	3,  // 2: intentledger.wire.Statement.asks:type_name -> intentledger.wire.AccountAsk
-	2,  // 3: intentledger.wire.RecountReport.lines:type_name -> intentledger.wire.Statement
-	6,  // 4: intentledger.wire.AccountMailReply.refused:type_name -> intentledger.wire.AccountNo
-	10, // 5: intentledger.wire.AccountMailReply.holder:type_name -> intentledger.v1.ClaimState
-	0,  // 6: intentledger.wire.AccountNo.because:type_name -> intentledger.wire.NoBecause
-	11, // 7: intentledger.wire.AccountNo.account:type_name -> intentledger.v1.Account
-	12, // 8: intentledger.wire.AccountNo.holder:type_name -> intentledger.v1.SlotHolder
-	10, // 9: intentledger.wire.AccountNo.holder_state:type_name -> intentledger.v1.ClaimState
-	13, // 10: intentledger.wire.AccountFact.settings:type_name -> intentledger.v1.SetAccountRequest
-	9,  // 11: intentledger.wire.AccountFact.reserve:type_name -> intentledger.wire.Reserve
-	8,  // 12: intentledger.wire.AccountFact.starts:type_name -> intentledger.wire.PeriodStart
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 2: intentledger.wire.AccountMail.raises:type_name -> intentledger.wire.Statement
+	3,  // 3: intentledger.wire.Statement.asks:type_name -> intentledger.wire.AccountAsk
+	2,  // 4: intentledger.wire.RecountReport.lines:type_name -> intentledger.wire.Statement
+	6,  // 5: intentledger.wire.AccountMailReply.refused:type_name -> intentledger.wire.AccountNo
+	10, // 6: intentledger.wire.AccountMailReply.holder:type_name -> intentledger.v1.ClaimState
+	0,  // 7: intentledger.wire.AccountNo.because:type_name -> intentledger.wire.NoBecause
+	11, // 8: intentledger.wire.AccountNo.account:type_name -> intentledger.v1.Account
+	12, // 9: intentledger.wire.AccountNo.holder:type_name -> intentledger.v1.SlotHolder
+	10, // 10: intentledger.wire.AccountNo.holder_state:type_name -> intentledger.v1.ClaimState
+	13, // 11: intentledger.wire.AccountFact.settings:type_name -> intentledger.v1.SetAccountRequest
+	9,  // 12: intentledger.wire.AccountFact.reserve:type_name -> intentledger.wire.Reserve
+	8,  // 13: intentledger.wire.AccountFact.starts:type_name -> intentledger.wire.PeriodStart
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_wire_accounts_proto_init() }

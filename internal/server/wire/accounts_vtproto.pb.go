@@ -52,6 +52,13 @@ func (m *AccountMail) CloneVT() *AccountMail {
 		copy(tmpBytes, rhs)
 		r.Holder = tmpBytes
 	}
+	if rhs := m.Raises; rhs != nil {
+		tmpContainer := make([]*Statement, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Raises = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -153,6 +160,7 @@ func (m *AccountMailReply) CloneVT() *AccountMailReply {
 	r := new(AccountMailReply)
 	r.Late = m.Late
 	r.Holder = m.Holder
+	r.Recount = m.Recount
 	if rhs := m.Open; rhs != nil {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
@@ -334,6 +342,23 @@ func (this *AccountMail) EqualVT(that *AccountMail) bool {
 	if string(this.Holder) != string(that.Holder) {
 		return false
 	}
+	if len(this.Raises) != len(that.Raises) {
+		return false
+	}
+	for i, vx := range this.Raises {
+		vy := that.Raises[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Statement{}
+			}
+			if q == nil {
+				q = &Statement{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -501,6 +526,9 @@ func (this *AccountMailReply) EqualVT(that *AccountMailReply) bool {
 		}
 	}
 	if this.Holder != that.Holder {
+		return false
+	}
+	if this.Recount != that.Recount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -694,6 +722,18 @@ func (m *AccountMail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Raises) > 0 {
+		for iNdEx := len(m.Raises) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Raises[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if len(m.Holder) > 0 {
 		i -= len(m.Holder)
@@ -994,6 +1034,11 @@ func (m *AccountMailReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Holder != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holder))
@@ -1380,6 +1425,12 @@ func (m *AccountMail) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Raises) > 0 {
+		for _, e := range m.Raises {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1483,6 +1534,9 @@ func (m *AccountMailReply) SizeVT() (n int) {
 	}
 	if m.Holder != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Holder))
+	}
+	if m.Recount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1854,6 +1908,40 @@ func (m *AccountMail) UnmarshalVT(dAtA []byte) error {
 			m.Holder = append(m.Holder[:0], dAtA[iNdEx:postIndex]...)
 			if m.Holder == nil {
 				m.Holder = []byte{}
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Raises", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Raises = append(m.Raises, &Statement{})
+			if err := m.Raises[len(m.Raises)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -2581,6 +2669,25 @@ func (m *AccountMailReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Holder |= v1.ClaimState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recount", wireType)
+			}
+			m.Recount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3566,6 +3673,40 @@ func (m *AccountMail) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Holder = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Raises", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Raises = append(m.Raises, &Statement{})
+			if err := m.Raises[len(m.Raises)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4292,6 +4433,25 @@ func (m *AccountMailReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Holder |= v1.ClaimState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recount", wireType)
+			}
+			m.Recount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
