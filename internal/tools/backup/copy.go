@@ -169,16 +169,20 @@ func (c *copier) copyPartition(ctx context.Context, i int, p Partition) error {
 }
 
 func (c *copier) catchUp(ctx context.Context, i int, p *Partition) error {
-	if err := c.scans.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer c.scans.Release(1)
-	reached, files, err := c.scan(ctx, *p)
+	reached, files, err := c.scanInTurn(ctx, *p)
 	if err != nil {
 		return err
 	}
 	*p = reached
 	return c.add(i, reached, nil, files)
+}
+
+func (c *copier) scanInTurn(ctx context.Context, p Partition) (Partition, []File, error) {
+	if err := c.scans.Acquire(ctx, 1); err != nil {
+		return p, nil, err
+	}
+	defer c.scans.Release(1)
+	return c.scan(ctx, p)
 }
 
 // add takes what brings the i-th partition to p.

@@ -69,12 +69,7 @@ func (c *copier) findNewLoss(ctx context.Context, loss error, generation uint64)
 				return err
 			}
 			if !inDirectory && (!inPartition || i != shown.at) {
-				// One page shows whether the log goes on from the backup's copy.
-				err := c.readLog(ctx, &p, func([]change) error { return errFinished })
-				if errors.Is(err, errFinished) || errors.Is(err, errNeedsScan) {
-					return nil
-				}
-				if connect.CodeOf(err) != connect.CodeDataLoss {
+				if err := c.checkExtends(ctx, p); connect.CodeOf(err) != connect.CodeDataLoss {
 					return err
 				}
 			}
@@ -87,6 +82,25 @@ func (c *copier) findNewLoss(ctx context.Context, loss error, generation uint64)
 		return false, err
 	}
 	return true, nil
+}
+
+// checkExtends fails with data_loss unless a partition has all that the backup has of it. It adds nothing to the backup.
+func (c *copier) checkExtends(ctx context.Context, p Partition) error {
+	if p.Index == 0 {
+		return nil
+	}
+	// One page shows whether the log goes on from the backup's copy. If it no longer reaches back so far, only the tasks can.
+	err := c.readLog(ctx, &p, func([]change) error { return errFinished })
+	if errors.Is(err, errFinished) {
+		return nil
+	}
+	for errors.Is(err, errNeedsScan) {
+		var files []File
+		if _, files, err = c.scanInTurn(ctx, p); err == nil {
+			c.folder.discard(files)
+		}
+	}
+	return err
 }
 
 func (c *copier) report(ctx context.Context, p Partition, onlyAsk bool) (known bool, err error) {
