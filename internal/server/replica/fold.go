@@ -61,8 +61,8 @@ func (r *Replica) prefetch(next *pb.Entry) {
 }
 
 func (r *Replica) committedFacts(yield func([]byte) bool) {
-	for _, m := range r.committed {
-		for _, e := range m.Entries {
+	for _, batch := range r.committed {
+		for _, e := range batch.entries {
 			if hasFacts(e) && !yield(e.Data) {
 				return
 			}

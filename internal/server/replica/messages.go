@@ -71,6 +71,10 @@ func (r *Replica) receiveRaft(from uint64, in *wire.RaftMessage) {
 			return
 		}
 		r.delayCommit(m)
+		if ack, ok := r.raft.FollowDirectly(m); ok {
+			r.storeDirectly(m.Entries, ack)
+			return
+		}
 	case pb.MsgHeartbeat:
 		if current && r.standing.NoteAcknowledged(in.Match) {
 			r.logger.Warn("the log lacks entries that this node has acknowledged, so its machine has gone back in time")

@@ -50,6 +50,11 @@ func (r *Replica) AdjustQuorum(removed func(member uint64) bool) (excused []uint
 	return next.excused
 }
 
+// votersSettled reports that the group is between moves, and that Raft's voters are the Config's.
+func (r *Replica) votersSettled() bool {
+	return r.config.Settled && len(r.unapplied) == 0 && len(r.quorum.excused) == 0 && !r.quorum.promoted
+}
+
 func (r *Replica) learnsAfterLoss() bool {
 	return len(r.OwedHolds()) > 0 && members.Learns(r.config, r.self)
 }

@@ -233,7 +233,7 @@ func (r *Replica) proposeEntry(slice timeSlice) (size int) {
 		at: r.host.Now(), term: r.term, committed: committed, bytes: len(entry), writes: len(requests), requests: requests,
 		confirms: r.takeReadsForEntry(),
 	})
-	if err := r.raft.Propose(entry); err != nil {
+	if err := r.propose(entry); err != nil {
 		panic(fmt.Errorf("group %d: Raft refused an entry that was judged already: %w", r.group, err))
 	}
 	return size

@@ -49,8 +49,9 @@ func snapshotAt(m storage.Mark) *pb.Snapshot {
 // pinnedIndex is the index past which the log must be kept, whatever the state shows.
 func (r *Replica) pinnedIndex() uint64 {
 	pinned := r.sender.Pinned()
-	if r.hasCommitted() {
+	if r.hasCommitted() || r.running() && r.leads() {
 		// Raft hears of a batch only once all of it is applied, and reads it again in order to campaign.
+		// It hears of a leader's direct entries later still, and then looks at the one before them.
 		pinned = min(pinned, r.raft.BasicStatus().Applied)
 	}
 	return pinned

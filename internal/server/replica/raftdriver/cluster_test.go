@@ -20,6 +20,7 @@ type member struct {
 	copied    int
 	applyLate bool // it leaves committed entries unapplied
 	woken     bool
+	direct    bool // it lets entries go past the library
 	diskHangs bool // no append ends
 	stalled   bool // and its node has noticed
 	stages    bool // it still shows the append, and calls Staged
@@ -32,11 +33,12 @@ func (l memoryLog) HardState() (term, vote, commit uint64) {
 	return state.GetTerm(), state.GetVote(), state.GetCommit()
 }
 
-func (m *member) Wake()              { m.woken = true }
-func (m *member) DiskStalled() bool  { return m.stalled }
-func (m *member) OldThrough() uint64 { return m.old }
-func (m *member) MayCopy() bool      { return !m.noCredit }
-func (m *member) Copied(size int)    { m.copied += size }
+func (m *member) VotersSettled() bool { return m.direct }
+func (m *member) Wake()               { m.woken = true }
+func (m *member) DiskStalled() bool   { return m.stalled }
+func (m *member) OldThrough() uint64  { return m.old }
+func (m *member) MayCopy() bool       { return !m.noCredit }
+func (m *member) Copied(size int)     { m.copied += size }
 
 func (m *member) Snapshot() (*pb.Snapshot, error) {
 	status := m.BasicStatus()

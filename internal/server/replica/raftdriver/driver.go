@@ -3,6 +3,10 @@
 // It is the only package that holds a raft.RawNode or makes up a Raft message. Whatever the replica
 // needs and the library does not promise is in tricks.go and storage.go, each with a test that fails
 // if a new version of the library behaves otherwise.
+//
+// The library takes about 20 messages to carry one entry through a group of three. While a group is steady, small
+// entries go directly between the replicas' logs, and the library is shown them later, many at once. See lead.go and
+// follow.go. Elections, changes of members, reads, conflicts and catching up are always the library's.
 package raftdriver
 
 import (
@@ -38,18 +42,33 @@ type Config struct {
 // make and the entries to apply, each with the responses to deliver afterwards.
 type Driver struct {
 	self    uint64
-	node    *raft.RawNode
+	node    *raft.RawNode // Whatever may change it goes through library.
 	log     Log
 	replica Replica
 	// withheld is set once a follower has been denied entries that it needs.
 	withheld bool
-	// These are reused. decoded may be nil.
+
+	// What the node has said of itself since it last changed.
+	status      raft.BasicStatus
+	knowsStatus bool
+	isAtRest    bool // It has nothing Ready.
+
+	last      position // the last entry that the node has given to the log, or 0 if that is unknown
+	handedOut uint64   // the last entry that the replica was given to apply
+	lead      lead
+	follow    follow
+
+	// These are reused. decoded and its numbers may be nil.
 	decoded, proposal *pb.Message
+	numbers           *numbers
+	ack               numbered
 }
+
+type position struct{ index, term uint64 }
 
 // New starts as a follower with no leader. It never campaigns of its own accord.
 func New(c Config) (*Driver, error) {
-	d := &Driver{self: c.Self, log: c.Log, replica: c.Replica}
+	d := &Driver{self: c.Self, log: c.Log, replica: c.Replica, handedOut: c.Applied}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        c.Self,
 		ElectionTick:              QuorumCheckTicks,
@@ -81,9 +100,25 @@ type quietLogger struct{ *raft.DefaultLogger }
 func (quietLogger) Infof(string, ...any)    {}
 func (quietLogger) Warningf(string, ...any) {}
 
+// library returns the node, once that knows all that has gone past it.
+func (d *Driver) library() *raft.RawNode {
+	d.showLed()
+	d.showFollowed()
+	d.knowsStatus, d.isAtRest = false, false
+	return d.node
+}
+
 // Step takes a message from a peer or from the replica's own storage.
 func (d *Driver) Step(m *pb.Message) {
-	_ = d.node.Step(m) // The library refuses only messages that are safe to lose.
+	switch kind := m.GetType(); {
+	case kind == pb.MsgAppResp && d.countsDirectly(m):
+	case kind == pb.MsgStorageAppendResp || kind == pb.MsgStorageApplyResp: // They tell only of entries that it knows.
+		d.knowsStatus, d.isAtRest = false, false
+		_ = d.node.Step(m)
+	default:
+		d.numbers = nil
+		_ = d.library().Step(m) // The library refuses only messages that are safe to lose.
+	}
 	d.replica.Wake()
 }
 
@@ -94,11 +129,18 @@ func (d *Driver) StepSnapshot(from, term uint64, snapshot *pb.Snapshot) {
 }
 
 // HasReady reports whether Ready has anything to return.
-func (d *Driver) HasReady() bool { return d.node.HasReady() }
+func (d *Driver) HasReady() bool {
+	d.isAtRest = d.isAtRest || !d.node.HasReady()
+	return !d.isAtRest
+}
 
 // Ready returns what Raft has decided since the last call.
 func (d *Driver) Ready() raft.Ready {
 	rd := d.node.Ready()
+	d.knowsStatus = false
+	for _, m := range rd.Messages {
+		d.noteStorageWork(m)
+	}
 	if !d.replica.DiskStalled() {
 		d.hastenPreVotes(&rd)
 	}
@@ -106,8 +148,29 @@ func (d *Driver) Ready() raft.Ready {
 	return rd
 }
 
-// BasicStatus is Raft's own view, which may be ahead of the last Ready.
-func (d *Driver) BasicStatus() raft.BasicStatus { return d.node.BasicStatus() }
+func (d *Driver) noteStorageWork(m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgStorageAppend:
+		if m.Snapshot != nil {
+			d.last = position{}
+		}
+		if n := len(m.Entries); n > 0 {
+			d.last = position{m.Entries[n-1].GetIndex(), m.Entries[n-1].GetTerm()}
+		}
+		m.Entries = d.follow.withoutStored(m.Entries)
+	case pb.MsgStorageApply:
+		d.handedOut = m.Entries[len(m.Entries)-1].GetIndex()
+	}
+}
+
+// BasicStatus is Raft's own view, which may be ahead of the last Ready. A leader's committed and applied
+// indexes may be as old as its last heartbeat.
+func (d *Driver) BasicStatus() raft.BasicStatus {
+	if !d.knowsStatus {
+		d.status, d.knowsStatus = d.node.BasicStatus(), true
+	}
+	return d.status
+}
 
 // Progress is a leader's record of one follower, or the zero value for a stranger.
 func (d *Driver) Progress(peer uint64) (found tracker.Progress) {
@@ -116,6 +179,9 @@ func (d *Driver) Progress(peer uint64) (found tracker.Progress) {
 			found = p
 		}
 	})
+	if s := d.lead.stream(peer); s != nil {
+		found.Match, found.Next = s.match, d.last.index+1
+	}
 	return found
 }
 
@@ -130,20 +196,20 @@ func (d *Driver) Votes(member uint64) (found bool) {
 // TickLeader sends a round of heartbeats, and counts towards QuorumCheckTicks. A follower must not
 // be ticked: it would campaign at a time drawn from the library's own source of randomness.
 func (d *Driver) TickLeader() {
-	d.node.Tick()
+	d.library().Tick()
 	d.replica.Wake()
 }
 
 // Campaign starts a round of pre-votes.
 func (d *Driver) Campaign() {
-	_ = d.node.Campaign() // It cannot fail.
+	_ = d.library().Campaign() // It cannot fail.
 	d.replica.Wake()
 }
 
 // Propose appends an entry. It fails unless this member leads and is not handing over.
 func (d *Driver) Propose(entry []byte) error {
 	d.proposal.Entries[0].Data = entry
-	err := d.node.Step(d.proposal)
+	err := d.library().Step(d.proposal)
 	d.proposal.Entries[0].Data = nil
 	return err
 }
@@ -155,22 +221,22 @@ func (d *Driver) Propose(entry []byte) error {
 // and it hears of a batch only once all of it is. Until then it would append an empty entry in place
 // of the change, which the replica would take for one of its own proposals.
 func (d *Driver) ProposeChange(change *pb.ConfChangeV2, previous uint64) {
-	status := d.BasicStatus()
+	status := d.library().BasicStatus()
 	appliedTerm, err := d.log.Term(status.Applied)
 	ready := err == nil && appliedTerm == status.GetTerm() && status.Applied >= previous
 	if ready {
-		_ = d.node.ProposeConfChange(change) // It is refused during a hand-over.
+		_ = d.library().ProposeConfChange(change) // It is refused during a hand-over.
 	}
 }
 
 // ApplyChange puts a committed change of members into effect.
-func (d *Driver) ApplyChange(change *pb.ConfChangeV2) { d.node.ApplyConfChange(change) }
+func (d *Driver) ApplyChange(change *pb.ConfChangeV2) { d.library().ApplyConfChange(change) }
 
 // ReadIndex asks a majority to confirm that this member still leads. Ready reports that, with id.
-func (d *Driver) ReadIndex(id []byte) { d.node.ReadIndex(id) }
+func (d *Driver) ReadIndex(id []byte) { d.library().ReadIndex(id) }
 
 // SnapshotFailed lets the leader offer a follower a snapshot again.
-func (d *Driver) SnapshotFailed(peer uint64) { d.node.ReportSnapshot(peer, raft.SnapshotFailure) }
+func (d *Driver) SnapshotFailed(peer uint64) { d.library().ReportSnapshot(peer, raft.SnapshotFailure) }
 
 // ForgetLeader lets a follower answer requests for its vote, which it ignores while it has a leader.
 func (d *Driver) ForgetLeader() {

@@ -20,6 +20,8 @@ type Replica interface {
 	Wake()
 	// DiskStalled reports that a write has been out for too long.
 	DiskStalled() bool
+	// VotersSettled reports that Raft has one set of voters, and that the log holds no change of them that is unapplied.
+	VotersSettled() bool
 	// Snapshot is as in raft.Storage.
 	Snapshot() (*pb.Snapshot, error)
 	// ReadableBefore returns hi, or the index of the first entry from lo on whose data is lost.
@@ -43,6 +45,14 @@ func (s libraryStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: &term, Vote: &vote, Commit: &commit}, s.members, nil
 }
 
+// LastIndex hides the entries that the library has yet to be shown.
+func (s libraryStorage) LastIndex() (uint64, error) {
+	if unshown := s.driver.lead.unshown + len(s.driver.follow.unshown); unshown > 0 {
+		return s.driver.last.index - uint64(unshown), nil
+	}
+	return s.Log.LastIndex()
+}
+
 func (s libraryStorage) Snapshot() (*pb.Snapshot, error) { return s.driver.replica.Snapshot() }
 
 // Entries departs from raft.Storage in two ways.
@@ -60,7 +70,7 @@ func (s libraryStorage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if hi == lo {
 		return nil, raft.ErrCompacted
 	}
-	forCatchingUp := lo <= d.replica.OldThrough() && lo <= d.BasicStatus().Applied
+	forCatchingUp := lo <= d.replica.OldThrough() && lo <= d.node.BasicStatus().Applied
 	if !forCatchingUp {
 		return s.Log.Entries(lo, hi, maxSize)
 	}

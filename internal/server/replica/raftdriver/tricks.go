@@ -66,6 +66,7 @@ func (d *Driver) OrderToCampaign(peer uint64) *pb.Message {
 func (d *Driver) Staged(appended *pb.Message) {
 	isStable := func(m *pb.Message) bool { return m.GetType() == pb.MsgStorageAppendResp }
 	if i := slices.IndexFunc(appended.Responses, isStable); i >= 0 {
+		d.knowsStatus, d.isAtRest = false, false
 		_ = d.node.Step(appended.Responses[i]) // It cannot fail.
 		appended.Responses = slices.Delete(appended.Responses, i, i+1)
 	}

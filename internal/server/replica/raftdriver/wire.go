@@ -1,6 +1,8 @@
 package raftdriver
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"intentledger/internal/server/wire"
@@ -32,12 +34,40 @@ func Encode(m *pb.Message, out *wire.RaftMessage) {
 	}
 }
 
-// numbers holds a message's optional fields in one allocation. It is never reused, since the library's
+// numbers holds a message's optional fields in one allocation. It is not reused once the library has seen it, since the library's
 // answers point to the fields of their questions.
 type numbers struct {
-	from, term, logTerm, index, commit, rejectHint uint64
-	kind                                           pb.MessageType
-	reject                                         bool
+	from, to, term, logTerm, index, commit, rejectHint uint64
+	kind                                               pb.MessageType
+	reject                                             bool
+}
+
+// fill makes m a message of these numbers.
+func (n *numbers) fill(m *pb.Message, entries []*pb.Entry) {
+	*m = pb.Message{
+		Type: &n.kind, From: &n.from, To: &n.to, Term: &n.term, LogTerm: &n.logTerm, Index: &n.index, Commit: &n.commit,
+		Reject: &n.reject, RejectHint: &n.rejectHint, Entries: entries,
+	}
+}
+
+// numbered is the memory of a message that the driver makes, and then reuses.
+type numbered struct {
+	message pb.Message
+	numbers numbers
+}
+
+func (m *numbered) set(n numbers, entries []*pb.Entry) *pb.Message {
+	m.numbers = n
+	m.numbers.fill(&m.message, entries)
+	return &m.message
+}
+
+// An Ack says that a member's log is durable through an entry.
+type Ack struct{ leader, term, index uint64 }
+
+// Acknowledge returns the message for an Ack. It is valid until the next call.
+func (d *Driver) Acknowledge(a Ack) *pb.Message {
+	return d.ack.set(numbers{kind: pb.MsgAppResp, from: d.self, to: a.leader, term: a.term, index: a.index}, nil)
 }
 
 // Decode undoes Encode, except for a snapshot, which needs StepSnapshot. The result shares only bytes
@@ -46,20 +76,13 @@ func (d *Driver) Decode(from uint64, in *wire.RaftMessage) *pb.Message {
 	if d.decoded == nil {
 		d.decoded = &pb.Message{}
 	}
-	m, n := d.decoded, &numbers{from, in.Term, in.LogTerm, in.Index, in.Commit, in.RejectHint, pb.MessageType(in.Type), in.Reject}
-	*m = pb.Message{
-		Type:       &n.kind,
-		From:       &n.from,
-		To:         &d.self,
-		Term:       &n.term,
-		LogTerm:    &n.logTerm,
-		Index:      &n.index,
-		Commit:     &n.commit,
-		Reject:     &n.reject,
-		RejectHint: &n.rejectHint,
-		Context:    in.Context,
-		Entries:    make([]*pb.Entry, len(in.Entries)),
+	if d.numbers == nil {
+		d.numbers, d.decoded.Entries = &numbers{}, nil
 	}
+	m, n := d.decoded, d.numbers
+	*n = numbers{from, d.self, in.Term, in.LogTerm, in.Index, in.Commit, in.RejectHint, pb.MessageType(in.Type), in.Reject}
+	n.fill(m, slices.Grow(m.Entries[:0], len(in.Entries))[:len(in.Entries)])
+	m.Context = in.Context
 	for i, e := range in.Entries {
 		m.Entries[i] = DecodeEntry(in.Index+1+uint64(i), e)
 	}
@@ -72,7 +95,7 @@ func (d *Driver) Decode(from uint64, in *wire.RaftMessage) *pb.Message {
 // Keep makes sure that a message is not reused, and returns it.
 func (d *Driver) Keep(m *pb.Message) *pb.Message {
 	if m == d.decoded {
-		d.decoded = nil
+		d.decoded, d.numbers = nil, nil
 	}
 	return m
 }
