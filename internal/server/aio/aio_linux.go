@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -35,9 +36,25 @@ const operationWrite, flagRingsBell = 1, 1
 // event is struct io_event.
 type event struct{ _, _, result, _ int64 }
 
+// ring is the start of struct aio_ring, which the kernel maps into the process. It moves tail at the end of each write.
+type ring struct {
+	_, _       uint32
+	head, tail atomic.Uint32
+	magic      uint32
+	_          uint32
+	unknown    uint32 // Features that change this layout.
+}
+
+const ringMagic = 0xa10a10a1
+
+// isEmpty is libaio's test, which spares a system call. It is false if it cannot tell.
+func (r *ring) isEmpty() bool {
+	return r.magic == ringMagic && r.unknown == 0 && r.head.Load() == r.tail.Load()
+}
+
 // A Queue has at most one write out. One goroutine at a time may use it.
 type Queue struct {
-	context uintptr
+	context *ring
 	request *request
 	pinned  runtime.Pinner
 }
@@ -56,7 +73,7 @@ func (q *Queue) Start(w Write) error {
 	q.pinned.Pin(&w.Pages[0])
 	r := q.request
 	r.file, r.memory, r.size, r.offset = uint32(w.File), uint64(uintptr(unsafe.Pointer(&w.Pages[0]))), uint64(len(w.Pages)), w.Offset
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.request))); errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, uintptr(unsafe.Pointer(q.context)), 1, uintptr(unsafe.Pointer(&q.request))); errno != 0 {
 		q.pinned.Unpin()
 		return os.NewSyscallError("io_submit", errno)
 	}
@@ -65,9 +82,12 @@ func (q *Queue) Start(w Write) error {
 
 // Ended never waits. It is true once for each write, which is then durable unless there is an error.
 func (q *Queue) Ended() (bool, error) {
+	if q.context.isEmpty() {
+		return false, nil
+	}
 	var e event
 	var atOnce unix.Timespec
-	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, 1, uintptr(unsafe.Pointer(&e)), uintptr(unsafe.Pointer(&atOnce)), 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, uintptr(unsafe.Pointer(q.context)), 0, 1, uintptr(unsafe.Pointer(&e)), uintptr(unsafe.Pointer(&atOnce)), 0)
 	if errno != 0 || n == 0 { // It can fail only for a signal.
 		return false, nil
 	}
@@ -82,4 +102,6 @@ func (q *Queue) Ended() (bool, error) {
 }
 
 // Close is for when no write is out.
-func (q *Queue) Close() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) }
+func (q *Queue) Close() {
+	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, uintptr(unsafe.Pointer(q.context)), 0, 0)
+}

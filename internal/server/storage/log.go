@@ -363,6 +363,7 @@ func (l *Log) close() error {
 	if l.out != nil {
 		all = append(all, l.out.dropped...)
 	}
+	_ = l.writer.witnessFile.Close() // It was only looked at.
 	var err error
 	for _, s := range all {
 		err = errors.Join(err, s.close())

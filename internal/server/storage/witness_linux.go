@@ -163,10 +163,16 @@ func stampLabel(w *Witness, path string, label *witnessLabel) error {
 
 // followCtime returns what must run after each store into the witness, so that only another's write leaves it with
 // a ctime that its label lacks. If that fails, or a kill comes first, the disk counts as old, which loses nothing.
-func followCtime(path string) func() {
+// It looks at an open file, since a look by name costs each sync of the log several microseconds.
+func followCtime(path string) (follow func(), watched *os.File) {
 	var known, now unix.Stat_t
 	_ = unix.Stat(path, &known)
+	watched, _ = os.Open(path) // Without it, Fstat fails.
+	fd := int(watched.Fd())
 	return func() {
+		if unix.Fstat(fd, &now) == nil && now.Ctim == known.Ctim {
+			return
+		}
 		// A file that has taken the witness's place must stay a copy.
 		if unix.Stat(path, &now) != nil || now.Ino != known.Ino || now.Ctim == known.Ctim {
 			return
@@ -175,7 +181,7 @@ func followCtime(path string) func() {
 			known, label.changedAt = now, now.Ctim.Nano()
 			return nil
 		})
-	}
+	}, watched
 }
 
 // takeOverWitness makes the witness this log's. Other logs can take turns with it at one address: that of another
@@ -217,7 +223,8 @@ func (l *Log) takeOverWitness(identity string) {
 		}
 		return errors.Join(err, stampLabel(witness, path, label))
 	})
-	l.contradicted, l.writer.afterWitness = contradicted, followCtime(path)
+	l.contradicted = contradicted
+	l.writer.afterWitness, l.writer.witnessFile = followCtime(path)
 }
 
 // ForgetWitness removes the witness of a node that is not running, as a reboot would.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -106,7 +107,8 @@ func (w *Write) Landed(err error) {
 type writer struct {
 	dir          Dir
 	witness      *Witness
-	afterWitness func() // It follows each store into the witness.
+	afterWitness func()   // It follows each store into the witness.
+	witnessFile  *os.File // That looks at this one. It may be nil.
 	afterWrite   func(segment uint32) error
 	segmentSize  int64
 	lasting      *lasting // Nil until SwitchWitness, and without one.
