@@ -19,6 +19,12 @@ var bugs = append([]bug{
 	{"a leader that counts its own unsynced copy", []edit{
 		{"replica/raft.go", "r.raft.Staged(m)", "r.deliver(m.Responses)\nm.Responses = nil"},
 	}},
+	{"a steady leader that counts its own unsynced copy", []edit{
+		{"replica/direct.go", "r.storeDirectly(entries, ack)", "r.storeDirectly(entries, ack)\nr.deliver(r.raft.Acknowledge(ack))"},
+	}},
+	{"a steady leader that commits with a minority", []edit{
+		{"replica/raftdriver/lead.go", "l.holders(s.match) > l.voters/2", "l.holders(s.match) >= l.voters/2"},
+	}},
 	{"a log that skips its fsync", []edit{
 		{"storage/writer.go", "return w.segment.file.Sync()", "if w.offset > 0 {\nreturn nil\n}\nreturn w.segment.file.Sync()"},
 	}},

@@ -226,10 +226,13 @@ func TestASteadyGroupCommitsWithoutTheLibrary(t *testing.T) {
 
 func TestAGroupIsSteadyAgainOnceALostFollowerIsSentNothing(t *testing.T) {
 	g := newGroup(t, 3, 1<<10)
-	g.write(mostUnacknowledged+MaxInflightMessages, 3)
+	if g.write(mostUnacknowledged+10, 3); g.led != mostUnacknowledged {
+		t.Fatalf("%d entries were sent directly to a follower that acknowledges none", g.led)
+	}
+	g.write(MaxInflightMessages, 3)
 	before := g.led
-	if g.write(10, 3); before != mostUnacknowledged || g.led != before+10 {
-		t.Fatalf("%d entries were led directly at first, and %d later", before, g.led-before)
+	if g.write(10, 3); g.led != before+10 {
+		t.Fatalf("%d entries of 10 were led directly, once the library had paused that follower", g.led-before)
 	}
 	g.heartbeat(g.peers[0])
 	g.heartbeat(g.peers[0])
