@@ -20,7 +20,7 @@ var bugs = append([]bug{
 		{"replica/raft.go", "r.raft.Staged(m)", "r.deliver(m.Responses)\nm.Responses = nil"},
 	}},
 	{"a steady leader that counts its own unsynced copy", []edit{
-		{"replica/direct.go", "r.storeDirectly(entries, ack)", "r.storeDirectly(entries, ack)\nr.deliver(r.raft.Acknowledge(ack))"},
+		{"replica/direct.go", "r.storeDirectly(entries, ack)", "r.storeDirectly(entries, ack)\nr.respond(r.raft.Acknowledge(ack))"},
 	}},
 	{"a steady leader that commits with a minority", []edit{
 		{"replica/raftdriver/lead.go", "l.holders(s.match) > l.voters/2", "l.holders(s.match) >= l.voters/2"},

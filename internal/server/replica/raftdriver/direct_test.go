@@ -190,9 +190,9 @@ func (g *group) run(absent ...uint64) {
 	}
 }
 
-func (g *group) heartbeat(p *peer, absent ...uint64) {
+func (g *group) heartbeat(p *peer) {
 	p.TickWithoutQuorumCheck()
-	g.run(absent...)
+	g.run()
 }
 
 func (g *group) write(count int, absent ...uint64) {
