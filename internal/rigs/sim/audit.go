@@ -87,7 +87,7 @@ func (w *world) staysListed(c *v1.Claim, end v1.LooseEnd) bool {
 			return r.token == c.Token && w.followsEarlierRequest(c, r.reopened)
 		})
 	case v1.LooseEnd_LOOSE_END_UNFOUNDED: // A trip's payments state no needs, so any booking that it may be for lists one by going.
-		return order.slot.kind == "payment" && isSettled(c.State) && slices.ContainsFunc(order.trip.bookings, func(b *booking) bool {
+		return w.keptBeforeBooking(c) || order.slot.kind == "payment" && isSettled(c.State) && slices.ContainsFunc(order.trip.bookings, func(b *booking) bool {
 			gone := w.model.task(c.Task).Claim(b.token)
 			paidInAdvance := c.CommitSeq == 1 && gone.GetStep() == c.Step
 			return b.slot.kind != "payment" && b.cancelled && gone.GetCommitSeq() != 0 && (gone.GetFence() < c.Fence || paidInAdvance)

@@ -187,7 +187,7 @@ func (t *tour) auditLooseEnds(a *actor, c *v1.Claim) {
 		case v1.LooseEnd_LOOSE_END_CONTRADICTED:
 			right = d.sale.ended || d.sale.partlyFailed()
 		case v1.LooseEnd_LOOSE_END_CANCEL_UNPROVEN:
-			right = d.how == v1.Succession_SUCCESSION_AMEND && d.sale.ended || t.isFailedRefund(d) || d.change != 0 && d.sale.cancelled && d.sale.partlyFailed() ||
+			right = d.how == v1.Succession_SUCCESSION_AMEND && d.sale.ended || t.isFailedRefund(d) || t.endedUnconfirmed(d) || d.change != 0 && d.sale.cancelled && d.sale.partlyFailed() ||
 				d.sale.askedAgain && t.token(d.token).undoFailures > 1 || // A copy may be word that the second cancellation has failed too.
 				d.sale.undoFailed && d.sale.ended && t.token(d.token).failedAgain // The sale ended before the second reached its vendor.
 		case v1.LooseEnd_LOOSE_END_PART_FAILED:
