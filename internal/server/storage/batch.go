@@ -9,14 +9,19 @@ import (
 // Batch is a set of changes to one group, which is written at most once. It is filled on the loop,
 // so it leaves the copying of large values, and all that the KV does, to the lane.
 type Batch struct {
-	space   uint32
+	space uint32
+	batchRoom
+	mends  []KeyRange
+	purges []KeyRange
+	size   int
+	reach  uint64 // 0 if it is not known.
+}
+
+// A batchRoom is the memory that passes from a written batch to a later one.
+type batchRoom struct {
 	changes []change
-	mends   []KeyRange
-	purges  []KeyRange
 	parts   [][]byte // Of all values.
-	copies  []byte   // Room for the next key or small value.
-	size    int
-	reach   uint64 // 0 if it is not known.
+	copies  []byte   // The latest keys and small values.
 }
 
 type change struct {
@@ -26,21 +31,42 @@ type change struct {
 	deletes    bool
 }
 
-const copiesBytes = 4 << 10
+const leastCopiesBytes, mostCopiesBytes = 4 << 10, 256 << 10
 
 // NewBatch returns an empty batch, which must not be written after an Install or a Drop.
 func (g *GroupState) NewBatch() *Batch {
-	room := g.lastChanges.Load() * 9 / 8
-	return &Batch{space: g.space(), changes: make([]change, 0, room), parts: make([][]byte, 0, room)}
+	b := &Batch{space: g.space()}
+	select {
+	case b.batchRoom = <-g.state.spareRooms:
+	default:
+	}
+	return b
+}
+
+// A State keeps up to mostSpareRooms, each of up to 1 MB: mostSpareChanges are those of about 4,000 tasks.
+const mostSpareRooms, mostSpareChanges = 4, 8192
+
+// recycle empties a batch that has been written.
+func (s *State) recycle(b *Batch) {
+	room := b.batchRoom
+	b.batchRoom = batchRoom{}
+	if cap(room.changes) > mostSpareChanges || cap(room.copies) > mostCopiesBytes {
+		return
+	}
+	clear(room.changes)
+	clear(room.parts)
+	select {
+	case s.spareRooms <- batchRoom{room.changes[:0], room.parts[:0], room.copies[:0]}:
+	default:
+	}
 }
 
 func (b *Batch) copyOf(data []byte) []byte {
-	if len(data) > cap(b.copies) {
-		b.copies = make([]byte, 0, max(len(data), copiesBytes))
+	if len(data) > cap(b.copies)-len(b.copies) {
+		b.copies = make([]byte, 0, max(len(data), min(2*cap(b.copies), mostCopiesBytes), leastCopiesBytes))
 	}
-	data = append(b.copies, data...)
-	b.copies = data[len(data):]
-	return data
+	b.copies = append(b.copies, data...)
+	return b.copies[len(b.copies)-len(data):]
 }
 
 // Put sets a record. It copies its arguments.

@@ -28,8 +28,11 @@ type histories struct {
 	fileSize   int64
 
 	// changing is held from reading the catalog to committing the batch that changes it. A flush never needs it.
-	changing sync.Mutex
-	tables   tableDebt
+	changing     sync.Mutex
+	tables       tableDebt
+	spareRecords []byte
+
+	spareBatch atomic.Pointer[historyBatch]
 
 	mu         sync.RWMutex // Never held across I/O.
 	spaces     map[uint32]*historySpace

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -35,13 +34,17 @@ const (
 	stepDeleteAll
 )
 
-var historyBatches = sync.Pool{New: func() any { return &historyBatch{} }}
+// mostSpareBytes bounds each buffer that is kept from one checkpoint for the next. A sync.Pool would lose them at each collection.
+const mostSpareBytes = 8 << 20
 
 func (h *histories) NewBatch() KVBatch {
 	if !h.enabled.Load() {
 		return h.pebbleKV.NewBatch()
 	}
-	b := historyBatches.Get().(*historyBatch)
+	b := h.spareBatch.Swap(nil)
+	if b == nil {
+		b = new(historyBatch)
+	}
 	*b = historyBatch{kv: h, steps: b.steps[:0], data: b.data[:0], reach: unknownReach}
 	return b
 }
@@ -55,7 +58,9 @@ func (b *historyBatch) Delete(key []byte)         { b.add(stepDelete, key, nil) 
 func (b *historyBatch) DeleteRange(lo, hi []byte) { b.add(stepDeleteRange, lo, hi) }
 
 func (b *historyBatch) Commit() error {
-	defer historyBatches.Put(b)
+	if cap(b.data) <= mostSpareBytes {
+		defer b.kv.spareBatch.Store(b)
+	}
 	return b.kv.change(func(c *historyChange) (err error) {
 		c.reach, c.imports = b.reach, b.imports
 		data := b.data
@@ -98,8 +103,6 @@ type historyChange struct {
 	written int
 }
 
-var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // change commits all that fill does, or fails the store: the files may then be ahead of their catalog.
 func (h *histories) change(fill func(*historyChange) error) error {
 	h.changing.Lock()
@@ -107,8 +110,7 @@ func (h *histories) change(fill func(*historyChange) error) error {
 	if err := context.Cause(h.failed); err != nil {
 		return err
 	}
-	buffer := recordBuffers.Get().(*[]byte)
-	c := &historyChange{histories: h, batch: h.pebbleKV.NewBatch(), changed: map[[2]uint32]historyFile{}, records: (*buffer)[:0]}
+	c := &historyChange{histories: h, batch: h.pebbleKV.NewBatch(), changed: map[[2]uint32]historyFile{}, records: h.spareRecords[:0]}
 	err := fill(c)
 	if c.stored != nil {
 		err = cmp.Or(h.noticed(closeIterator(c.stored, nil)), err)
@@ -116,8 +118,9 @@ func (h *histories) change(fill func(*historyChange) error) error {
 	if err == nil {
 		err = c.commit()
 	}
-	*buffer = c.records
-	recordBuffers.Put(buffer)
+	if cap(c.records) <= mostSpareBytes {
+		h.spareRecords = c.records
+	}
 	if err != nil {
 		h.fail(err)
 	}

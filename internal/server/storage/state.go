@@ -95,6 +95,7 @@ type State struct {
 	// Pacer paces all of the node's background work.
 	Pacer       *pace.Pacer
 	filterBytes int64
+	spareRooms  chan batchRoom
 
 	mu        sync.Mutex // Never held across I/O.
 	groups    map[uint32]*GroupState
@@ -103,6 +104,7 @@ type State struct {
 
 func newState(p Parts, o Options) *State {
 	s := &State{kv: p.KV, run: p.Random(), groups: map[uint32]*GroupState{}, Pacer: &pace.Pacer{}, filterBytes: o.CacheBytes}
+	s.spareRooms = make(chan batchRoom, mostSpareRooms)
 	if s.files, _ = p.KV.(*histories); s.files != nil {
 		s.Pacer = &s.files.pacer.background
 	}

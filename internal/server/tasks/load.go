@@ -17,8 +17,8 @@ import (
 //	'l' | uvarint length of namespace | namespace | task  ->  empty
 const livePrefix = 'l'
 
-func liveKey(task ledger.Key) []byte {
-	key := binary.AppendUvarint([]byte{livePrefix}, uint64(len(task.Namespace)))
+func appendLiveKey(key []byte, task ledger.Key) []byte {
+	key = binary.AppendUvarint(append(key, livePrefix), uint64(len(task.Namespace)))
 	return append(append(key, task.Namespace...), task.Name...)
 }
 
@@ -58,7 +58,7 @@ func (c *Cache) Forget() {
 	c.saving, c.dirty, c.batch, c.offered = nil, nil, nil, 0
 	for _, task := range unsaved {
 		if s := c.slot(task.id); !s.free() { // It may be in both lists.
-			c.forgotten = append(c.forgotten, liveKey(c.key(s)))
+			c.forgotten = append(c.forgotten, appendLiveKey(nil, c.key(s)))
 			c.drop(s)
 		}
 	}

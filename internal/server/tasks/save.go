@@ -14,7 +14,8 @@ type saves struct {
 	begun         uint32        // how many saves have
 	batch         ledger.Writer // of the one under way, or nil
 	savedUpTo     int           // in saving
-	parts         [1][]byte     // Reused for a packed task's record.
+	parts         [1][]byte     // Reused for a packed task's record,
+	recordKey     []byte        // and for each key.
 }
 
 // An unsavedTask has its route at hand, so that the lists can be searched without touching the tasks.
@@ -106,16 +107,19 @@ func (c *Cache) saveIfOwed(s *slot) {
 	}
 	switch {
 	case s.live && !s.listed:
-		c.batch.Put(liveKey(c.key(s)), nil)
+		c.recordKey = appendLiveKey(c.recordKey[:0], c.key(s))
+		c.batch.Put(c.recordKey, nil)
 	case !s.live && s.listed:
-		c.batch.Delete(liveKey(c.key(s)))
+		c.recordKey = appendLiveKey(c.recordKey[:0], c.key(s))
+		c.batch.Delete(c.recordKey)
 	}
 	s.owed, s.relist, s.listed = false, false, s.live
 }
 
 func (c *Cache) savePacked(s *slot) {
 	c.parts[0] = c.packed(s)[s.savedEnd:]
-	c.batch.PutLasting(taskstore.ChunkKey(c.key(s), uint64(s.savedBytes())), c.parts[:])
+	c.recordKey = taskstore.AppendChunkKey(c.recordKey[:0], c.key(s), uint64(s.savedBytes()))
+	c.batch.PutLasting(c.recordKey, c.parts[:])
 	s.savedEnd = s.end
 }
 

@@ -22,14 +22,18 @@ type Chunking struct {
 }
 
 // A Saver writes histories, and reuses its memory from one to the next. Its zero value is ready.
-type Saver struct{ parts [][]byte }
+type Saver struct {
+	key   []byte
+	parts [][]byte
+}
 
 // Save writes what a task's history has gained since it was last saved.
 func (s *Saver) Save(w Writer, task Key, h *history.Buffer, how Chunking) {
 	for h.Saved() < h.End() {
 		start := h.Saved()
 		s.parts = h.NextChunk(s.parts[:0], how.ChunkBytes)
-		w.PutLasting(task.NumberedKey(familyChunk, uint64(start)), s.parts)
+		s.key = AppendChunkKey(s.key[:0], task, uint64(start))
+		w.PutLasting(s.key, s.parts)
 		if size := int(h.Saved() - start); size > how.ChunkBytes && start >= how.HeadsFrom {
 			if heads := headsOf(start, s.parts, how.Skim); len(heads) <= size/2 {
 				w.Put(task.NumberedKey(familyHeads, uint64(start)), heads)

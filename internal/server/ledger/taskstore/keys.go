@@ -64,7 +64,11 @@ func RoutingHash(name string) uint64 { return xxhash.Sum64String(name) }
 
 // TaskPrefix returns what all keys of a task start with, with room for a family and three numbers.
 func TaskPrefix(task Key) []byte {
-	c := history.Codec{Buf: append(make([]byte, 0, len(task.Namespace)+len(task.Name)+40), TaskTag)}
+	return appendTaskPrefix(make([]byte, 0, len(task.Namespace)+len(task.Name)+40), task)
+}
+
+func appendTaskPrefix(key []byte, task Key) []byte {
+	c := history.Codec{Buf: append(key, TaskTag)}
 	c.Buf = binary.BigEndian.AppendUint64(c.Buf, RoutingHash(task.Name))
 	c.Alias(&task.Namespace)
 	c.Alias(&task.Name)
@@ -157,6 +161,11 @@ func TaskBounds(task Key) (lo, hi []byte) {
 // ChunkKey returns the key of the chunk that starts at an offset, if one does.
 func ChunkKey(task Key, at uint64) []byte {
 	return task.NumberedKey(familyChunk, at)
+}
+
+// AppendChunkKey is ChunkKey for a caller that reuses its memory.
+func AppendChunkKey(key []byte, task Key, at uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(appendTaskPrefix(key, task), byte(familyChunk)), at)
 }
 
 // ChunkOffset is the inverse of ChunkKey, for any key of the task.
