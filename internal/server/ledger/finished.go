@@ -33,7 +33,7 @@ func (t folder) packFinished() {
 		}
 		t.finished = append(t.finished, finishedEntry{taskstore.TokenMark(c.token), uint32(c.last), 0})
 		t.unlinkClaim(c)
-		*c = claim{} // It may be the room's.
+		t.dropClaim(c)
 		return true
 	})
 	t.steps.Drop(func(s *step) bool {

@@ -97,7 +97,9 @@ func (t presenter) listEffects(r *v1.ListEffectsRequest) *v1.Result {
 	page := &v1.ListEffectsResponse{}
 	seq, room := r.AfterSeq, limits.MaxPageBytes
 	for _, at := range t.effectsAfter(seq, int(r.Limit)) {
-		effect := t.showEffect(seq+1, t.claimAsOf(at))
+		then := t.claimAsOf(at)
+		effect := t.showEffect(seq+1, then)
+		t.dropClaim(then)
 		room -= effect.SizeVT()
 		if room < 0 && len(page.Effects) > 0 {
 			break

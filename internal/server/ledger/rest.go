@@ -30,10 +30,24 @@ type wakefulness struct {
 // awakeTasks are those of an Env that could rest, in the order in which they were listed. A call does not
 // move its task in the list, since that would cost cache misses at both neighbours.
 type awakeTasks struct {
-	chain.List[folded, *folded]
-	count int
-	nowMs int64     // The time of the latest command or fact.
-	spare []*folded // Zero.
+	// A task that has rested before will most likely wait again, and so rests sooner than a brisk one.
+	brisk, waiting chain.List[folded, *folded]
+	count          int
+	nowMs          int64 // The time of the latest command or fact.
+
+	// These are all zero.
+	spare       []*folded
+	spareClaims []*claim
+}
+
+// restsSoonerBy still lets a step's last Commit, its Finish and the next Begin share one folding.
+const restsSoonerBy = 5
+
+func (a *awakeTasks) listOf(t *Task) *chain.List[folded, *folded] {
+	if t.resting.hasRested {
+		return &a.waiting
+	}
+	return &a.brisk
 }
 
 // maxAwake bounds the list while no time passes, as when tasks are only loaded or read.
@@ -79,9 +93,11 @@ func (t *Task) leave() {
 	case !mayRest:
 		awake.remove(t)
 	}
-	// A call lists at most one task, so looking at two lets the list shrink.
+	// A call lists at most one task, so looking at two lets a list shrink.
+	afterMs := t.env.tuning().RestAfterMs
 	for range 2 {
-		awake.restOldest(t.env.tuning().RestAfterMs)
+		awake.restOldest(awake.brisk.First(), afterMs)
+		awake.restOldest(awake.waiting.First(), afterMs/restsSoonerBy)
 	}
 }
 
@@ -110,6 +126,9 @@ func (t *Task) Rest() {
 			t.resting.openStep, t.resting.hasOpenStep = taskstore.StepMark(s.name), true
 		}
 	}
+	for c := range t.claims.Values() {
+		t.dropClaim(c)
+	}
 	t.env.awake.keepSpare(t.folded)
 	t.folded = nil
 	t.history.JoinAsItGrows()
@@ -136,9 +155,28 @@ func (a *awakeTasks) takeSpare() *folded {
 	return f
 }
 
+// dropClaim takes a claim to which nothing will refer again. Its memory may then serve any task.
+func (t *taskState) dropClaim(c *claim) {
+	*c = claim{}
+	if a := &t.env.awake; c != &t.room.claim && len(a.spareClaims) < leastSpare {
+		a.spareClaims = append(a.spareClaims, c)
+	}
+}
+
+func (t *taskState) newClaim() *claim {
+	a := &t.env.awake
+	last := len(a.spareClaims) - 1
+	if last < 0 {
+		return new(claim)
+	}
+	c := a.spareClaims[last]
+	a.spareClaims[last], a.spareClaims = nil, a.spareClaims[:last]
+	return c
+}
+
 func (a *awakeTasks) add(t *Task) {
 	t.listedFor, t.listedMs = t, a.nowMs
-	a.Push(t.folded)
+	a.listOf(t).Push(t.folded)
 	a.count++
 }
 
@@ -146,15 +184,15 @@ func (a *awakeTasks) add(t *Task) {
 func (a *awakeTasks) remove(t *Task) {
 	if t.listedFor != nil {
 		t.listedFor = nil
-		a.Remove(t.folded)
+		a.listOf(t).Remove(t.folded)
 		a.count--
 	}
 }
 
-// restOldest looks at the first task once that has been listed for afterMs. One that was used meanwhile goes to the back.
-func (a *awakeTasks) restOldest(afterMs int64) {
+// restOldest looks at the first task of a list, if any, once that has been listed for afterMs. One that was used meanwhile goes to the back.
+func (a *awakeTasks) restOldest(first *folded, afterMs int64) {
 	passed := func(ms int64) bool { return max(a.nowMs-ms, ms-a.nowMs) >= afterMs } // Clocks may go back.
-	first, crowded := a.First(), a.count > maxAwake
+	crowded := a.count > maxAwake
 	if first == nil || !crowded && !passed(first.listedMs) {
 		return
 	}
