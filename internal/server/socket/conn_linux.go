@@ -18,6 +18,8 @@ type system struct {
 	set      *Set // Nil unless it is watched.
 	writable chan struct{}
 
+	unwatched *rawWriter // Under mu. Nil until TrySend needs it.
+
 	// These belong to whoever is reading.
 	arrived []byte // What TLS has yet to take of the last read.
 
@@ -129,7 +131,33 @@ func (c *Conn) tryWrite(b []byte) (n int) {
 		n, _ = c.transferWatched(unix.SYS_SENDTO, b)
 		return n
 	}
-	_ = c.control(func(fd int) { n, _ = transfer(unix.SYS_SENDTO, fd, b) })
+	if c.unwatched == nil {
+		c.unwatched = newRawWriter(c.Conn)
+	}
+	return c.unwatched.tryWrite(b)
+}
+
+// A rawWriter writes to a connection that is in Go's poller, and allocates nothing for that.
+type rawWriter struct {
+	raw   syscall.RawConn
+	write func(fd uintptr)
+	left  []byte
+}
+
+func newRawWriter(tcp net.Conn) *rawWriter {
+	w := &rawWriter{}
+	w.raw, _ = tcp.(syscall.Conn).SyscallConn() // It fails only on a nil connection.
+	w.write = func(fd uintptr) {
+		n, _ := transfer(unix.SYS_SENDTO, int(fd), w.left)
+		w.left = w.left[n:]
+	}
+	return w
+}
+
+func (w *rawWriter) tryWrite(b []byte) (n int) {
+	w.left = b
+	_ = w.raw.Control(w.write)
+	n, w.left = len(b)-len(w.left), nil
 	return n
 }
 
