@@ -110,8 +110,8 @@ func (b *Budget) ForNamespace() *Budget {
 }
 
 // Within returns an unused budget with b's limits, whose use counts towards parent too.
-func (b *Budget) Within(parent *Budget) *Budget {
-	return &Budget{limits: b.limits, full: b.full, parent: parent}
+func (b *Budget) Within(parent *Budget) Budget {
+	return Budget{limits: b.limits, full: b.full, parent: parent}
 }
 
 // Used is how much is held for a use. At Plain it is the whole.

@@ -71,7 +71,7 @@ func TestRefusalsAtAnyLevelLeakNothing(t *testing.T) {
 	var streams sync.WaitGroup
 	for range 4 {
 		streams.Go(func() {
-			stream := New("stream", Limits{Plain: 800, Waiting: 400, Large: 200, Unread: 200}).Within(namespace)
+			stream := new(New("stream", Limits{Plain: 800, Waiting: 400, Large: 200, Unread: 200}).Within(namespace))
 			var held Cost
 			for i := range 5000 {
 				if use, n := Use(rand.IntN(int(uses))), rand.Int64N(50); stream.Take(use, n, Urgent) == nil {

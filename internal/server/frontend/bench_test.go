@@ -100,7 +100,7 @@ func BenchmarkDoor(b *testing.B) {
 	const batch = 256
 	f := start(b, setup{answer: holdAll})
 	server := &Server{host: answeringHost{result: make([]byte, 300)}, streamRoom: f.streamRoom}
-	x := server.newExchange(&request{who: keyless, share: f.shareOf(DefaultNamespace)}, nil, nil)
+	x := new(server.newExchange(&request{who: keyless, share: f.shareOf(DefaultNamespace)}, nil, nil))
 	x.outbox.claim() // This goroutine is the sender.
 	data := claimBatch(batch)
 	b.ReportAllocs()

@@ -31,7 +31,7 @@ type connections struct {
 }
 
 type connection struct {
-	*socket.Conn
+	socket.Conn
 	chain.Link[connection]
 	of                       *connections
 	hasTurn                  atomic.Bool
@@ -53,7 +53,7 @@ func (cs *connections) add(conn net.Conn) *connection {
 	if full {
 		_ = longestIdle.Close() // Its client dials again, as after the idle timeout.
 	}
-	c := &connection{Conn: socket.New(conn), of: cs}
+	c := &connection{Conn: socket.Conn{Conn: conn}, of: cs}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.open++

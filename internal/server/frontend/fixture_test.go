@@ -81,7 +81,7 @@ func (h *fakeHost) Vitals(done func(*tally.Vitals)) { done(&tally.Vitals{Member:
 func (h *fakeHost) Submit(calls ...*node.Call) {
 	h.submits.Add(1)
 	for _, c := range calls {
-		encoded := c.Command == nil
+		encoded := c.Command == nil || c.Command.GetOp().GetRenew() != nil && c.Reuser != nil
 		if reply := h.answer(c.Decoded()); reply != nil {
 			if encoded && reply.Result.GetError() == nil && reply.Result.SizeVT() <= call.MostEncodedBytes {
 				c.Reuser.Answered(wire.Encode(reply.Result))

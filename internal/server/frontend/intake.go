@@ -21,6 +21,7 @@ type intake struct {
 	*exchange
 	scratch wire.Scratch
 	rest    v1.ExchangeRequest // The fields of the message besides its operations.
+	renewal *wire.Renewal      // Nil unless that is the operation being added.
 	calls   []*node.Call
 	ops     int // In the message, and not yet added.
 	// spare has pendings for the next operations, which are on their way into the processor's cache.
@@ -113,6 +114,9 @@ const copiedUnseenBytes = 256 << 10
 
 // addEncoded copies a large operation only once it has been admitted.
 func (in *intake) addEncoded(data []byte) error {
+	if wire.IsSmallRenewal(data) {
+		return in.addRenewal(data)
+	}
 	decode := wire.DecodeOp
 	if len(data) > copiedUnseenBytes || wire.WillFitScratch(data) {
 		decode = in.scratch.Decode
@@ -122,6 +126,14 @@ func (in *intake) addEncoded(data []byte) error {
 		return malformed(err)
 	}
 	return in.add(op)
+}
+
+func (in *intake) addRenewal(data []byte) (err error) {
+	defer func() { in.renewal = nil }()
+	if in.renewal, err = wire.DecodeRenewal(data); err != nil {
+		return malformed(err)
+	}
+	return in.add(in.renewal.Op())
 }
 
 func (in *intake) add(op *v1.Op) error {
@@ -156,7 +168,7 @@ func (in *intake) open(id uint64, op *v1.Op, traced *tracing.Operation) *v1.Erro
 	if in.behind.Load() && priorityOf(op) != budget.Urgent {
 		return in.room.Full(budget.Unread)
 	}
-	size, c, refused := in.admit(in.who, op, in.room)
+	size, c, refused := in.admit(in.who, op, &in.room)
 	if refused != nil {
 		return refused
 	}
@@ -170,6 +182,8 @@ func (in *intake) open(id uint64, op *v1.Op, traced *tracing.Operation) *v1.Erro
 	switch {
 	case encodes:
 		p.call.Encode(in.who.sign(in.scratch.Wrap(in.who.ledgerNamespace(), op)), size)
+	case in.renewal != nil:
+		p.renewal, p.call.Command = in.renewal, in.who.sign(in.renewal.Command(in.who.ledgerNamespace()))
 	case in.scratch.Holds(op):
 		p.call.Command = in.who.command(wire.CopyOp(op))
 	default:
@@ -214,7 +228,7 @@ func (x *exchange) refuse(id uint64, op *v1.Op, refused *v1.Error) error {
 	result := wire.Failed(refused)
 	result.Id = id
 	size := result.SizeVT()
-	c, full := take(x.room, budget.Plain, size, budget.Brief)
+	c, full := take(&x.room, budget.Plain, size, budget.Brief)
 	if full != nil {
 		return connect.Errorf(connect.CodeResourceExhausted, "there is no room for more unread refusals: %s", full.Message)
 	}

@@ -50,6 +50,41 @@ func TestHeldOperationsOutliveTheBufferThatTheyCameIn(t *testing.T) {
 	}
 }
 
+func TestAHeldRenewalOutlivesThoseThatAreReused(t *testing.T) {
+	f := start(t, setup{answer: func(c *wire.Command) *wire.Reply {
+		if c.GetOp().GetRenew().Attempts[0].Task == "held" {
+			return nil
+		}
+		return &wire.Reply{Result: &v1.Result{Response: &v1.Result_Renew{Renew: &v1.RenewResponse{}}}}
+	}})
+	s, _ := f.upgradeWith("")
+	renew := func(id uint64, task string) *v1.Op {
+		op := wire.OpOf(&v1.RenewRequest{Attempts: []*v1.Attempt{{Task: task, Step: "s", Epoch: id + 1}, {Task: task, Step: "t", Epoch: 1}}})
+		op.Id = id
+		return op
+	}
+	const pairs = 50
+	for id := range uint64(pairs) {
+		if err := s.Send(frameOf(renew(id, "held"), renew(pairs+id, "answered"))); err != nil {
+			t.Fatal(err)
+		}
+		f.awaitHeld(int(id) + 1)
+	}
+
+	f.fake.mu.Lock()
+	defer f.fake.mu.Unlock()
+	epochs := map[uint64]bool{}
+	for c := range f.fake.held {
+		got := c.Command.GetOp().GetRenew()
+		if epochs[got.Attempts[0].Epoch] = true; !got.EqualVT(renew(got.Attempts[0].Epoch-1, "held").GetRenew()) {
+			t.Errorf("a renewal has become %v", got)
+		}
+	}
+	if len(epochs) != pairs {
+		t.Errorf("%d renewals share %d commands", pairs, len(epochs))
+	}
+}
+
 func TestUnknownFieldsOfAnUpgradedStreamAreDropped(t *testing.T) {
 	seen := make(chan *v1.Op, 1)
 	f := start(t, setup{answer: func(c *wire.Command) *wire.Reply {

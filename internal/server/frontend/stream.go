@@ -41,8 +41,7 @@ func (svc streamService) Exchange(ctx context.Context, stream ledgerv1connect.St
 		return err
 	}
 	ctx, end := context.WithCancelCause(ctx)
-	x := svc.s.newExchange(req, &req.body.arrival, end)
-	x.send = func(frame []byte) error { return stream.Send(responseOf(frame[duplex.HeaderBytes:], req.json)) }
+	x := new(svc.s.newExchange(req, &req.body.arrival, connectStream{stream, end, req.json}))
 	svc.s.supervisor.add(x)
 	unblocked := make(chan struct{})
 	context.AfterFunc(ctx, func() {
@@ -60,6 +59,19 @@ func (svc streamService) Exchange(ctx context.Context, stream ledgerv1connect.St
 	}
 	return nil
 }
+
+// A connectStream is the carrier of a stream over HTTP/2.
+type connectStream struct {
+	stream ledgerv1connect.StreamExchangeServerStream
+	cancel context.CancelCauseFunc
+	json   bool
+}
+
+func (c connectStream) send(frame []byte) error {
+	return c.stream.Send(responseOf(frame[duplex.HeaderBytes:], c.json))
+}
+
+func (c connectStream) end(why error) { c.cancel(why) }
 
 // read returns nil when the client has no more to send.
 func (x *exchange) read(ctx context.Context, stream ledgerv1connect.StreamExchangeServerStream, body *meteredBody) error {

@@ -21,9 +21,9 @@ import (
 )
 
 // An upgraded is a stream on a connection that has left net/http. It has no goroutine: one of
-// the host's sets of sockets gives it what arrives.
+// the host's sets of sockets gives it what arrives. Its parts are one object, since each collection marks thousands of these.
 type upgraded struct {
-	*exchange
+	exchange
 	arrival
 	partial []byte    // The start of a frame whose end has yet to come.
 	secure  *tls.Conn // Nil without TLS.
@@ -63,10 +63,10 @@ func (s *Server) serveUpgraded(req *request, conn net.Conn, early []byte) {
 		conn, u.secure = secure.NetConn(), secure
 		conn.(*connection).Start(secure)
 	}
-	x := s.newExchange(req, &u.arrival, u.Ended)
+	u.exchange = s.newExchange(req, &u.arrival, u)
+	x := &u.exchange
 	sets := s.host.Sockets()
-	x.conn, x.set = conn.(*connection).Conn, sets[s.upgrades.Add(1)%uint64(len(sets))]
-	x.send, u.exchange = x.conn.Send, x
+	x.conn, x.set = &conn.(*connection).Conn, sets[s.upgrades.Add(1)%uint64(len(sets))]
 
 	// Nothing may be sent while the connection moves to the set.
 	x.outbox.claim()
@@ -83,6 +83,9 @@ func (s *Server) serveUpgraded(req *request, conn net.Conn, early []byte) {
 		x.end(context.Cause(s.life))
 	}
 }
+
+func (u *upgraded) send(frame []byte) error { return u.conn.Send(frame) }
+func (u *upgraded) end(why error)           { u.Ended(why) }
 
 // Ended implements socket.Receiver. There is no half-close: a client that hangs up wants no results.
 // The first reason counts.

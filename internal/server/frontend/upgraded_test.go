@@ -120,8 +120,8 @@ func TestAPanicOverOneMessageEndsOnlyItsStream(t *testing.T) {
 	f.eventually("it is served", func() bool { return len(f.supervisor.shuffled()) == 1 })
 	x := f.supervisor.shuffled()[0]
 	x.mu.Lock()
-	x.outstanding = nil // Storing the first operation panics.
-	x.room = nil        // It takes no room that would then leak.
+	x.outstanding = nil               // Storing the first operation panics.
+	x.room = x.streamRoom.Within(nil) // It takes no room that would then leak.
 	x.mu.Unlock()
 	_ = doomed.Send(frameOf(read(1)))
 	if err := endOf(doomed); connect.CodeOf(err) != connect.CodeInternal {

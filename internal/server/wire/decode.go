@@ -13,13 +13,18 @@ const fieldOps = 1
 
 // SplitExchange gives each operation of an encoded ExchangeRequest to each, still encoded, and
 // decodes the other fields into rest. It stops at the first error.
-func SplitExchange(data []byte, rest *v1.ExchangeRequest, each func(op []byte) error) (err error) {
+func SplitExchange(data []byte, rest *v1.ExchangeRequest, each func(op []byte) error) error {
+	return decodeAround(data, fieldOps, rest.UnmarshalVT, each)
+}
+
+// decodeAround gives the body of each field with a number to own, and each other field, whole, to others.
+func decodeAround(data []byte, number protowire.Number, others, own func([]byte) error) (err error) {
 	for len(data) > 0 && err == nil {
-		number, body, after := nextField(data)
-		if number == fieldOps {
-			err = each(body)
+		found, body, after := nextField(data)
+		if found == number {
+			err = own(body)
 		} else {
-			err = rest.UnmarshalVT(data[:len(data)-len(after)])
+			err = others(data[:len(data)-len(after)])
 		}
 		data = after
 	}
@@ -28,7 +33,37 @@ func SplitExchange(data []byte, rest *v1.ExchangeRequest, each func(op []byte) e
 
 // DecodeOp gives an operation its own copy of its bytes. With one copy of its message, a single
 // parked operation would hold all the others in memory, uncounted.
-func DecodeOp(data []byte) (*v1.Op, error) { return DecodeInPlace(bytes.Clone(data)) }
+func DecodeOp(data []byte) (*v1.Op, error) {
+	if len(data) > len(pollParts{}.data) || onlyKind(data) != fieldPollChores {
+		return DecodeInPlace(bytes.Clone(data))
+	}
+	p := new(pollParts)
+	p.op.Request, p.kind.PollChores = &p.kind, &p.request
+	return &p.op, p.op.UnmarshalVTUnsafe(append(p.data[:0], data...))
+}
+
+// fieldPollChores is the number of that kind of Op.
+const fieldPollChores = 15
+
+// pollParts take one allocation. Thousands of polls wait at a node, and each collection marks all their objects.
+type pollParts struct {
+	op      v1.Op
+	kind    v1.Op_PollChores
+	request v1.PollChoresRequest
+	data    [48]byte
+}
+
+// onlyKind returns the number of an encoded operation's only field that has a length, or else 0.
+func onlyKind(data []byte) (kind protowire.Number) {
+	for len(data) > 0 {
+		var number protowire.Number
+		if number, _, data = nextField(data); number != 0 && kind != 0 {
+			return 0
+		}
+		kind = max(kind, number)
+	}
+	return kind
+}
 
 // DecodeInPlace returns an operation that points into data.
 func DecodeInPlace(data []byte) (*v1.Op, error) {

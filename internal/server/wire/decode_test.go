@@ -18,6 +18,8 @@ var (
 		OpOf(&v1.FinishRequest{Attempt: attempt}),
 		OpOf(&v1.DecideRequest{Attempt: attempt, Decision: &v1.Decision{Key: "k", Value: []byte("v")}, Revise: true}),
 		OpOf(&v1.RenewRequest{Attempts: []*v1.Attempt{attempt}}),
+		OpOf(&v1.RenewRequest{Attempts: []*v1.Attempt{{Task: "u"}, attempt, {}}}),
+		OpOf(&v1.PollChoresRequest{Provider: "p", WaitMs: 300, Working: []string{"a"}}),
 		OpOf(&v1.DecideRequest{}),
 		OpOf(&v1.FinishRequest{}),
 		OpOf(&v1.BeginRequest{Task: "u"}),
@@ -68,6 +70,34 @@ func FuzzScratchAgreesWithTheGeneratedDecoder(f *testing.F) {
 			t.Fatalf("got %v, want %v", got, &want)
 		}
 	})
+}
+
+// Each input is decoded after another has been freed, so that what that leaves would show.
+func FuzzARenewalAgreesWithTheGeneratedDecoder(f *testing.F) {
+	for _, earlier := range someOps {
+		for _, op := range someOps {
+			f.Add(Encode(earlier), Encode(op))
+		}
+	}
+	f.Fuzz(func(t *testing.T, earlier, data []byte) {
+		if !IsSmallRenewal(data) {
+			return
+		}
+		used, _ := DecodeRenewal(earlier)
+		used.Free()
+		var want v1.Op
+		got, err := DecodeRenewal(data)
+		if wantErr := want.UnmarshalVT(data); (err == nil) != (wantErr == nil) || err == nil && !got.Op().EqualVT(&want) {
+			t.Fatalf("got %v (%v), want %v (%v)", got.Op(), err, &want, wantErr)
+		}
+	})
+}
+
+func TestAPollIsOneObject(t *testing.T) {
+	data := Encode(OpOf(&v1.PollChoresRequest{Provider: "hotel", WaitMs: 20_000, HeedsSearchOnly: true}))
+	if n := testing.AllocsPerRun(10, func() { _, _ = DecodeOp(data) }); n != 1 {
+		t.Errorf("%v allocations", n)
+	}
 }
 
 func withEmptyParts(op *v1.Op) *v1.Op {
