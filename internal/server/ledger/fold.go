@@ -208,7 +208,7 @@ func (t folder) foldEnded(f *fact, s *step, o Observer) {
 func (t folder) foldGranted(f *fact, s *step, o Observer) {
 	c := &t.room.claim
 	if c.at != 0 {
-		c = new(claim)
+		c = t.newClaim()
 	}
 	t.initClaim(c, f, s.name, s.epoch)
 	c.step = s
