@@ -9,7 +9,7 @@ const MAX_SLICE_MS = 30_000;
 export const MIN_ROUND_MS = 50;
 /** Kept back from a deadline, so that the caller gets the refusal, with its claims, rather than a timeout. */
 const ANSWER_MS = 250;
-/** A caller that has been told of a parked claim more often than this asks in a loop, so its looks last ever longer. */
+/** A caller that has been told of a parked claim more often than this asks in a loop, so its further looks last a whole slice. */
 const QUICK_LOOKS = 4;
 const timesParked = new WeakMap<Set<string>, number>();
 
@@ -48,10 +48,8 @@ export class Wait {
   /** The wait_ms of the next request. */
   next(): number {
     this.#roundBegan = this.#elapsed;
-    if (this.parked.size > 0 && !this.#refused) {
-      // What is in the way may be parked already.
-      const loops = (timesParked.get(this.parked) ?? 0) - QUICK_LOOKS;
-      return loops > 0 ? Math.ceil(Math.min(MIN_ROUND_MS * 2 ** loops, this.#slice)) : 0;
+    if (this.parked.size > 0 && !this.#refused && (timesParked.get(this.parked) ?? 0) <= QUICK_LOOKS) {
+      return 0; // What is in the way may be parked already.
     }
     return Math.ceil(Math.max(Math.min(this.#slice, this.#limit - this.#roundBegan), 0));
   }
