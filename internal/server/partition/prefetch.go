@@ -13,6 +13,11 @@ import (
 // ones. If it waited once for each entry, it could not keep up with its leader.
 const prefetchedChanges = 1024
 
+// NeedsPrefetch implements replica.Prefetcher. If it is false, Fold finds the entry decoded.
+func (p *Partition) NeedsPrefetch(entry []byte) bool {
+	return p.decoded.decode(entry) == nil && p.lacksStoredTask()
+}
+
 // Prefetch implements replica.Prefetcher.
 func (p *Partition) Prefetch(entries iter.Seq[[]byte], ready func()) (waits bool) {
 	var created map[ledger.Key]bool

@@ -65,11 +65,11 @@ func (p *parity) clone() *parity {
 }
 
 func (p *parity) writeTo(w io.Writer) error {
-	header := le.AppendUint64(le.AppendUint64(nil, uint64(p.size)), uint64(p.width))
+	header := le.AppendUint64(le.AppendUint64(make([]byte, 0, 8*(len(p.hashes)+3)), uint64(p.size)), uint64(p.width))
 	for _, hash := range p.hashes {
 		header = le.AppendUint64(header, hash)
 	}
-	out := bufio.NewWriterSize(w, int(min(p.size+sectorSize, 256<<10)))
+	out := bufio.NewWriterSize(w, int(min(p.size+sectorSize, 32<<10)))
 	_, _ = out.Write(le.AppendUint64(header, xxhash.Sum64(header))) // Flush reports the error.
 	for i, stripe := range p.stripes {
 		_, _ = out.Write(stripe[:min(sectorSize, p.size-int64(i)*sectorSize)])

@@ -8,6 +8,8 @@ type AnswerRoom struct {
 	begin  part[beginAnswer]
 	claim  part[claimAnswer]
 	commit part[commitAnswer]
+	mark   part[markAnswer]
+	finish part[finishAnswer]
 	shown  part[v1.Claim]
 	intent part[v1.Intent]
 	span   part[v1.Span]
@@ -32,6 +34,18 @@ type commitAnswer struct {
 	response v1.CommitResponse
 }
 
+type markAnswer struct {
+	result   v1.Result
+	kind     v1.Result_Mark
+	response v1.MarkResponse
+}
+
+type finishAnswer struct {
+	result   v1.Result
+	kind     v1.Result_Finish
+	response v1.FinishResponse
+}
+
 type part[T any] struct {
 	taken bool
 	value T
@@ -54,6 +68,7 @@ func (p *part[T]) clear() {
 // noRoom stands in for nil. Nothing writes to it.
 var noRoom = AnswerRoom{
 	begin: part[beginAnswer]{taken: true}, claim: part[claimAnswer]{taken: true}, commit: part[commitAnswer]{taken: true},
+	mark: part[markAnswer]{taken: true}, finish: part[finishAnswer]{taken: true},
 	shown: part[v1.Claim]{taken: true}, intent: part[v1.Intent]{taken: true}, span: part[v1.Span]{taken: true},
 }
 
@@ -85,6 +100,20 @@ func (r *AnswerRoom) Commit() *v1.Result {
 	return &a.result
 }
 
+// Mark returns a result with an empty MarkResponse.
+func (r *AnswerRoom) Mark() *v1.Result {
+	a := r.orNone().mark.take()
+	a.result.Response, a.kind.Mark = &a.kind, &a.response
+	return &a.result
+}
+
+// Finish returns a result with an empty FinishResponse.
+func (r *AnswerRoom) Finish() *v1.Result {
+	a := r.orNone().finish.take()
+	a.result.Response, a.kind.Finish = &a.kind, &a.response
+	return &a.result
+}
+
 // Shown returns a claim with an empty intent, which may have an empty span.
 func (r *AnswerRoom) Shown(spanned bool) *v1.Claim {
 	r = r.orNone()
@@ -101,6 +130,8 @@ func (r *AnswerRoom) Clear() {
 	r.begin.clear()
 	r.claim.clear()
 	r.commit.clear()
+	r.mark.clear()
+	r.finish.clear()
 	r.shown.clear()
 	r.intent.clear()
 	r.span.clear()
@@ -108,7 +139,7 @@ func (r *AnswerRoom) Clear() {
 
 // Vacant returns the room if nothing has been taken since its last Clear, and otherwise a new one. What was taken then stays valid.
 func (r *AnswerRoom) Vacant() *AnswerRoom {
-	if r == nil || r.begin.taken || r.claim.taken || r.commit.taken || r.shown.taken {
+	if r == nil || r.begin.taken || r.claim.taken || r.commit.taken || r.mark.taken || r.finish.taken || r.shown.taken {
 		return new(AnswerRoom)
 	}
 	return r

@@ -34,6 +34,8 @@ func TestAClearedRoomMakesNoGarbage(t *testing.T) {
 		room = room.Vacant()
 		room.Begin()
 		room.Claim()
+		room.Mark()
+		room.Finish()
 		answerIn(room, "")
 		room.Clear()
 	}); made > 0 {

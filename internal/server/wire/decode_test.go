@@ -20,6 +20,7 @@ var (
 		OpOf(&v1.RenewRequest{Attempts: []*v1.Attempt{attempt}}),
 		OpOf(&v1.RenewRequest{Attempts: []*v1.Attempt{{Task: "u"}, attempt, {}}}),
 		OpOf(&v1.PollChoresRequest{Provider: "p", WaitMs: 300, Working: []string{"a"}}),
+		OpOf(&v1.FinishRequest{Result: []byte("r"), Decisions: []*v1.Decision{{Key: "c"}, {Key: "d", Value: []byte("v")}}}),
 		OpOf(&v1.DecideRequest{}),
 		OpOf(&v1.FinishRequest{}),
 		OpOf(&v1.BeginRequest{Task: "u"}),
@@ -136,7 +137,7 @@ func TestAScratchMakesNoGarbageForTheOperationsOfAStep(t *testing.T) {
 		&v1.DecideRequest{Attempt: attempt, Decision: &v1.Decision{Key: "k"}},
 		&v1.ClaimRequest{Attempt: attempt, Intent: &v1.Intent{Kind: "k", Span: &v1.Span{To: 2}}, Decisions: []*v1.Decision{{Key: "a"}}},
 		&v1.CommitRequest{Attempt: attempt, Token: "x"},
-		&v1.FinishRequest{Attempt: attempt},
+		&v1.FinishRequest{Attempt: attempt, Decisions: []*v1.Decision{{Key: "a"}}},
 	} {
 		data := Encode(OpOf(request))
 		if n := testing.AllocsPerRun(10, func() { _, _ = scratch.Decode(data) }); n > 0 {

@@ -15,6 +15,9 @@ const fieldBegin, fieldDecide, fieldFinish, fieldClaim, fieldCommit, fieldMark =
 // Those of a claim's intent and decisions, and of an intent's span.
 const fieldIntent, fieldDecisions, fieldSpan = 3, 8, 3
 
+// fieldLastDecisions is that of a Finish's decisions.
+const fieldLastDecisions = 100
+
 // A Scratch is room for one decoded operation at a time. It stays in the processor's cache, and
 // makes no garbage.
 //
@@ -23,11 +26,12 @@ const fieldIntent, fieldDecisions, fieldSpan = 3, 8, 3
 // that shows is that an attempt, an intent or a Decide's decision that is absent comes out empty.
 type Scratch struct {
 	commandParts
-	op       v1.Op
-	attempt  v1.Attempt
-	intent   v1.Intent
-	span     v1.Span
-	decision v1.Decision
+	op        v1.Op
+	attempt   v1.Attempt
+	intent    v1.Intent
+	span      v1.Span
+	decision  v1.Decision
+	decisions [1]*v1.Decision
 
 	beginKind v1.Op_Begin
 	begin     v1.BeginRequest
@@ -38,9 +42,8 @@ type Scratch struct {
 	finishKind v1.Op_Finish
 	finish     v1.FinishRequest
 
-	claimKind      v1.Op_Claim
-	claim          v1.ClaimRequest
-	claimDecisions [1]*v1.Decision
+	claimKind v1.Op_Claim
+	claim     v1.ClaimRequest
 
 	commitKind v1.Op_Commit
 	commit     v1.CommitRequest
@@ -66,9 +69,12 @@ func (s *Scratch) Decode(data []byte) (*v1.Op, error) {
 			s.layOut(kind)
 		}
 		var err error
-		if kind == fieldClaim && s.op.GetClaim() == &s.claim {
+		switch {
+		case kind == fieldClaim && s.op.GetClaim() == &s.claim:
 			err = s.decodeClaim(body)
-		} else {
+		case kind == fieldFinish && s.op.GetFinish() == &s.finish:
+			err = decodeAround(body, fieldLastDecisions, s.finish.UnmarshalVTUnsafe, s.addLastDecision)
+		default:
 			err = s.op.UnmarshalVTUnsafe(rest[:len(rest)-len(after)])
 		}
 		if err != nil {
@@ -101,6 +107,17 @@ func (s *Scratch) decodeClaim(data []byte) error {
 	return s.claim.UnmarshalVTUnsafe(data)
 }
 
+// addLastDecision has room for the first decision of a Finish.
+func (s *Scratch) addLastDecision(data []byte) error {
+	decision := &s.decision
+	if len(s.finish.Decisions) > 0 {
+		decision = new(v1.Decision)
+	}
+	*decision = v1.Decision{}
+	s.finish.Decisions = append(s.finish.Decisions, decision)
+	return decision.UnmarshalVTUnsafe(data)
+}
+
 func hasField(data []byte, wanted protowire.Number) bool {
 	var number protowire.Number
 	for len(data) > 0 && number != wanted {
@@ -126,11 +143,11 @@ func (s *Scratch) layOut(kind protowire.Number) {
 		s.op.Request, s.decideKind.Decide = &s.decideKind, &s.decide
 	case fieldFinish:
 		s.attempt = v1.Attempt{}
-		s.finish = v1.FinishRequest{Attempt: &s.attempt}
+		s.finish = v1.FinishRequest{Attempt: &s.attempt, Decisions: s.decisions[:0]}
 		s.op.Request, s.finishKind.Finish = &s.finishKind, &s.finish
 	case fieldClaim:
 		s.attempt, s.intent = v1.Attempt{}, v1.Intent{}
-		s.claim = v1.ClaimRequest{Attempt: &s.attempt, Intent: &s.intent, Decisions: s.claimDecisions[:0]}
+		s.claim = v1.ClaimRequest{Attempt: &s.attempt, Intent: &s.intent, Decisions: s.decisions[:0]}
 		s.op.Request, s.claimKind.Claim = &s.claimKind, &s.claim
 	case fieldCommit:
 		s.attempt = v1.Attempt{}
