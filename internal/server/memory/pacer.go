@@ -12,10 +12,9 @@ const (
 	// Requests wait longer during a collection, which takes over 100 ms on a busy node. So more
 	// garbage is allowed, to space collections collectEvery apart, up to the budget's RoomyHeap.
 	collectEvery = 30 * time.Second
-	// A mark takes the longer the more is live, and the longer it takes, the more requests it delays and the more it delays each.
-	// So a heap may also grow to this many times what is live, and up to the budget's LargestHeap, to space collections twice as far.
-	// See journal/slowest-waits.md.
-	heapPerLiveByte = 14
+	// A mark takes the longer the more is live. So a heap may also grow to this many times what is live, and up to
+	// the budget's LargestHeap, to space collections twice as far. See journal/smaller-heap.md.
+	heapPerLiveByte = 3.5
 	// The rate of garbage is measured over this long.
 	measureFor = time.Second
 )

@@ -32,10 +32,11 @@ func TestOnlyAHeapThatGrowsBrisklyIsGivenARunway(t *testing.T) {
 func TestOnlyAHeapWithMuchLiveOutgrowsTheRoomyOne(t *testing.T) {
 	for _, c := range []struct{ liveMiB, mibPerS, touchedMiB, heapMiB int64 }{
 		{liveMiB: 50, mibPerS: 300, touchedMiB: 4096, heapMiB: 1088},
-		{liveMiB: 200, mibPerS: 300, touchedMiB: 4096, heapMiB: 2800},
-		{liveMiB: 330, mibPerS: 300, touchedMiB: 8192, heapMiB: 4096},
-		{liveMiB: 330, mibPerS: 30, touchedMiB: 4096, heapMiB: 2130},
-		{liveMiB: 330, mibPerS: 300, touchedMiB: 1500, heapMiB: 1500},
+		{liveMiB: 300, mibPerS: 300, touchedMiB: 4096, heapMiB: 1088},
+		{liveMiB: 800, mibPerS: 300, touchedMiB: 4096, heapMiB: 2800},
+		{liveMiB: 1320, mibPerS: 300, touchedMiB: 8192, heapMiB: 4096},
+		{liveMiB: 800, mibPerS: 20, touchedMiB: 4096, heapMiB: 2000},
+		{liveMiB: 600, mibPerS: 300, touchedMiB: 1500, heapMiB: 1500},
 	} {
 		p := pacer{roomyHeap: 1088 * mib, largestHeap: 4096 * mib, wanted: float64(c.mibPerS*mib) * collectEvery.Seconds()}
 		if got := c.liveMiB + int64(p.room(float64(c.liveMiB*mib), c.touchedMiB*mib))/mib; got != c.heapMiB {
