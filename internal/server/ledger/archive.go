@@ -173,7 +173,7 @@ func (t *taskState) claimAsOf(at offset) *claim {
 	}
 	t.readKind(at, factGranted, &granted)
 	t.readKind(granted.attempt, factBegan, &began)
-	c := t.initClaim(new(claim), &granted, t.keepText(began.name), began.epoch)
+	c := t.initClaim(t.newClaim(), &granted, t.keepText(began.name), began.epoch)
 	if latest.kind == factMoved {
 		c.status, c.last = latest.status, latest.at
 	}
