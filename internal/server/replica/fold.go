@@ -34,6 +34,8 @@ type folding struct {
 
 // A Prefetcher is a Machine that can read what Fold needs beside the loop.
 type Prefetcher interface {
+	// NeedsPrefetch spares most entries the allocations of a Prefetch.
+	NeedsPrefetch(next []byte) bool
 	// Prefetch is given the committed entries, from the next to be folded. If that one needs reads,
 	// it returns true, and calls ready later. Fold must work all the same if it comes sooner.
 	Prefetch(entries iter.Seq[[]byte], ready func()) (waits bool)
@@ -57,7 +59,7 @@ func (r *Replica) prefetch(next *pb.Entry) {
 		return
 	}
 	r.prefetched = next.GetIndex()
-	r.prefetching = machine.Prefetch(r.committedFacts, func() { r.prefetching = false })
+	r.prefetching = machine.NeedsPrefetch(next.Data) && machine.Prefetch(r.committedFacts, func() { r.prefetching = false })
 }
 
 func (r *Replica) committedFacts(yield func([]byte) bool) {
