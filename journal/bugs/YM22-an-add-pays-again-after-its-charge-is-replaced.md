@@ -6,6 +6,7 @@ The exhaustive check found it with trips of three steps, in 352 of 470,596 runs.
 
 **Cause.** An add was compared only with the sale that stands, and with what had happened since its step began.
 
-**Fix.** On a replacing charge, an add is STALE if the replaced sale had its key, or if the charge has paid for the step's own booking. If the step was only handed that booking, the add is made and listed: refusing it failed turns that had passed. One that pays less than a replacement costs is listed, if the charge paid for neither room. It took six rounds, which left 114, 56, 50, 18, 12 and then none. So it cures the stories that the check has, and others may remain.
+**Fix.** An add is STALE if the replaced sale had its key, or if the charge has paid for the step's own booking. If the step was only handed that booking, the add is made and listed: refusing it failed turns that had passed.
+The first fix took six rounds of special cases, which left 114, 56, 50, 18, 12 and then no wrong runs. [One rule](../who-has-paid.md) has since taken their place.
 
 **Test.** The last scenario in `shared_sales.txt`, and `TestExhaustiveTripOfSeveralStepsIsPaidRightOrListed` with `-every.calls 3`.

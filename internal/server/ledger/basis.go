@@ -134,12 +134,15 @@ func (t rulebook) isOutgrown(c *claim) bool {
 
 // watchDroppedNeeds follows the grant of a charge. If it leaves out a flight that the one before it paid for, it is listed
 // for as long as that stands with no charge of its own.
-func (x *call) watchDroppedNeeds(c *claim) ends {
+func (x *call) watchDroppedNeeds(c *claim, priced bool) ends {
 	earlier := x.graph.at(c.at).predecessor()
 	if earlier == 0 || c.books() || !x.hasNeeds(c) {
 		return 0
 	}
 	paidFor, _ := x.unpaidBy(x.claimAt(earlier))
+	if x.isStatedPayment(x.claimAt(earlier)) {
+		paidFor = append(paidFor, x.droppedSilently(c, x.claimAt(earlier), priced)...)
+	}
 	return x.watchUnpaid(c, paidFor, basis{since: c.at})
 }
 
@@ -371,7 +374,7 @@ func (t rulebook) paidSilentlyFor(sale, booking *claim) bool {
 		case (purpose == purposeAdd || purpose == purposeCapture) && part.at > booked.at && part.stepName == booked.stepName && part.details().own >= booked.amount:
 			return len(t.dependentsOfChain(booking)) == 0 && t.lastChangeOf(booking) != nil && len(t.newNeedsOf(part)) == 0
 		case purpose == purposeCharge || purpose == purposeCapture:
-			return (part.at > booked.at || t.paidInAdvance(part, booking)) && len(t.partsNeededAtGrant(part)) == 0
+			return (part.at > t.graph.lineageOf(booked.at) || t.paidInAdvance(part, booking)) && len(t.partsNeededAtGrant(part)) == 0
 		}
 		return false
 	})

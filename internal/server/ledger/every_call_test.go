@@ -26,6 +26,7 @@ type move struct {
 	inLoop   bool  // It states that.
 	reworded bool  // Each attempt has another request.
 	rollback bool  // It states that.
+	orKeeps  bool  // If it is told DIFFERS, it keeps what is in its way, by its token.
 	orElse   *move // The call that is made if this one fails.
 
 	members []*move // It is a batch of these.
@@ -96,7 +97,7 @@ func parseMove(line string) *move {
 		ifDiffers: v1.IfDiffers(v1.IfDiffers_value["IF_DIFFERS_"+strings.ToUpper(w[4])]),
 	}
 	m.amount, _ = strconv.ParseInt(w[3], 10, 64)
-	flags := map[string]*bool{"on-loss": &m.onLoss, "card": &m.card, "budget": &m.budget, "exclusive": &m.exclusive, "as-its-sale": &m.asItsSale, "looked-up": &m.looksUp, "plain": &m.plain, "outside": &m.outside, "rollback": &m.rollback}
+	flags := map[string]*bool{"on-loss": &m.onLoss, "card": &m.card, "budget": &m.budget, "exclusive": &m.exclusive, "as-its-sale": &m.asItsSale, "looked-up": &m.looksUp, "plain": &m.plain, "outside": &m.outside, "rollback": &m.rollback, "or-keeps": &m.orKeeps}
 	for _, option := range w[5:] {
 		if earlier, isOrder := strings.CutPrefix(option, "after="); isOrder {
 			kind, key, _ := strings.Cut(earlier, "#")

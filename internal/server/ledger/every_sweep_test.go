@@ -57,6 +57,11 @@ func (t *tally) add(o outcome, w *world) {
 
 // sweep visits some cases on all cores, and fails if any run is wrong.
 func sweep[Case any](t *testing.T, cases []Case, visit func(Case, *tally)) {
+	sweepNumbers(t, len(cases), func(n int, found *tally) { visit(cases[n], found) })
+}
+
+// sweepNumbers is sweep for the cases from 0 up to a count.
+func sweepNumbers(t *testing.T, cases int, visit func(int, *tally)) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // Little stays alive, so the default would collect all the time.
 	var (
 		next    atomic.Int64
@@ -66,9 +71,9 @@ func sweep[Case any](t *testing.T, cases []Case, visit func(Case, *tally)) {
 	for i := range tallies {
 		tallies[i] = tally{map[outcome]int{}, map[outcome][]string{}}
 		workers.Go(func() {
-			for n := next.Add(1) - 1; n < int64(len(cases)); n = next.Add(1) - 1 {
+			for n := next.Add(1) - 1; n < int64(cases); n = next.Add(1) - 1 {
 				if partOf(n) == *everyPart {
-					visit(cases[n], &tallies[i])
+					visit(int(n), &tallies[i])
 				}
 			}
 		})

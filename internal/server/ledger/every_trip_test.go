@@ -2,6 +2,8 @@ package ledger_test
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -12,12 +14,26 @@ import (
 // In this part of the exhaustive check several steps share one payment. Each is a request that a right program could make.
 // The judge adds up the providers' books, and asks the ledger only whether the task is listed.
 
-// A request is a step of a trip. In its programs PAY is add or capture, as the payment allows, and RISE takes Ann's room to 450.
+// A request is a step of a trip. In its programs PAY is add or capture, as the payment allows. RISE takes Ann's room to 450,
+// and FALL to 200. ROOMS is the price of all rooms with a barn of 90, and ALL has the flight in it too.
+// A payment whose key begins with "taxed" is a tenth over its price.
 type request struct {
 	first   string
 	retry   string // If its retry chooses anew.
 	givesUp bool   // It ends with a rollback.
 	happens func(*world)
+}
+
+// A tripMenu has the requests that trips are made of, and the pasts that they run after.
+type tripMenu struct {
+	requests []request
+	pasts    [][]*move
+}
+
+var tripMenus = map[string]tripMenu{
+	"shared": {requestsOfTrips, pastsOfTrips},
+	"fixed":  {requestsWithFixedAmounts, pastsOfTrips[:3]},
+	"first":  {requestsThatPayFirst, [][]*move{nil}},
 }
 
 var requestsOfTrips = []request{
@@ -39,10 +55,34 @@ var requestsOfTrips = []request{
 	{happens: (*world).endLastRoom},
 }
 
+var requestsWithFixedAmounts = []request{
+	{first: "room:bob book inn 210 refuse; payment add bob 210 refuse"},
+	{first: "room:cy book loft 120 refuse; payment add taxed-cy 132 refuse for=cy"},
+	{first: "flight book jet 200 refuse; payment add jet 200 refuse"},
+	{first: "room:dan book barn 90 refuse; payment charge amex ALL replace"},
+	{first: "room:dan book barn 90 refuse; payment charge amex ROOMS replace for="},
+	{first: "payment charge diners total replace"},
+	{first: "room:eve book tent 60 refuse; payment add eve 60 refuse for=eve", retry: "room:eve book villa 700 refuse or-keeps; payment add eve 700 refuse for=eve"},
+	{first: "room book savoy 450 keep_or_swap; payment add rise RISE refuse for="},
+	{first: "room book motel 200 keep_or_swap; payment add fall FALL refuse"},
+	{first: "room book savoy 450 keep_or_swap"},
+	{first: "room:bob book inn 210 refuse"},
+	{first: "payment add bob 210 refuse for=bob"},
+	{happens: (*world).endLastRoom},
+}
+
+var requestsThatPayFirst = []request{
+	{first: "payment:ann charge visa 450 keep; room book savoy 450 keep_or_swap", retry: "payment:ann charge visa 900 keep; room book suite 900 keep_or_swap"},
+	{first: "payment:ann charge visa 450 refuse; room book savoy 450 refuse", retry: "payment:ann charge visa 900 refuse or-keeps; room book suite 900 refuse or-keeps"},
+	{first: "room book savoy 450 refuse; payment:ann charge visa 450 refuse", retry: "room book suite 900 refuse or-keeps; payment:ann charge visa 900 refuse or-keeps"},
+	{first: "room book savoy 450 replace; payment:ann charge visa 450 keep", retry: "room book suite 900 replace; payment:ann charge visa 900 keep"},
+	{first: "room book savoy 450 replace; payment:ann charge visa 450 keep for=ann", retry: "room book suite 900 replace; payment:ann charge visa 900 keep for=ann"},
+}
+
 var pastsOfTrips = [][]*move{
 	parseMoves("room book ritz 300 replace", "payment charge visa total replace"),
 	parseMoves("room book ritz 300 replace", "payment charge visa total replace for=ann"),
-	parseMoves("room book ritz 300 replace", "payment charge visa 300 replace"),
+	parseMoves("room book ritz 300 replace", "payment charge fixed-visa 300 replace"),
 	parseMoves("payment hold hold 5000 replace", "room book ritz 300 replace", "payment capture ann total refuse for=ann"),
 }
 
@@ -61,20 +101,24 @@ type timedRequest struct {
 	timing
 }
 
-func tripsOf(steps int) (all [][]timedRequest) {
-	if steps == 0 {
-		return [][]timedRequest{nil}
-	}
-	for _, start := range tripsOf(steps - 1) {
-		for _, r := range requestsOfTrips {
-			for _, when := range []timing{inOneGo, beganFirst, diesAfterOne, diesAfterAll} {
-				if when == inOneGo || r.happens == nil && !r.givesUp {
-					all = append(all, append(slices.Clip(start), timedRequest{r, when}))
-				}
+func (m tripMenu) timedRequests() (all []timedRequest) {
+	for _, r := range m.requests {
+		for _, when := range []timing{inOneGo, beganFirst, diesAfterOne, diesAfterAll} {
+			if when == inOneGo || r.happens == nil && !r.givesUp {
+				all = append(all, timedRequest{r, when})
 			}
 		}
 	}
 	return all
+}
+
+// tripNumbered takes each digit of a number for one step. The trips of four steps would not fit in memory.
+func tripNumbered(n int, choices []timedRequest) []timedRequest {
+	trip := make([]timedRequest, *everyCalls)
+	for i := range trip {
+		trip[i], n = choices[n%len(choices)], n/len(choices)
+	}
+	return trip
 }
 
 // A tripStep is a request that has run.
@@ -86,12 +130,17 @@ type tripStep struct {
 }
 
 func TestExhaustiveTripOfSeveralStepsIsPaidRightOrListed(t *testing.T) {
-	sweep(t, tripsOf(*everyCalls), func(trip []timedRequest, found *tally) {
-		for _, past := range pastsOfTrips {
-			w := newWorld(t, past)
-			found.add(w.judgeTrip(w.runTrip(trip)), w)
-		}
-	})
+	for _, name := range slices.Sorted(maps.Keys(tripMenus)) {
+		t.Run(name, func(t *testing.T) {
+			choices := tripMenus[name].timedRequests()
+			sweepNumbers(t, int(math.Pow(float64(len(choices)), float64(*everyCalls))), func(n int, found *tally) {
+				for _, past := range tripMenus[name].pasts {
+					w := newWorld(t, past)
+					found.add(w.judgeTrip(w.runTrip(tripNumbered(n, choices))), w)
+				}
+			})
+		})
+	}
 }
 
 func (w *world) runTrip(trip []timedRequest) (steps []*tripStep) {
@@ -120,6 +169,9 @@ func (w *world) runTrip(trip []timedRequest) (steps []*tripStep) {
 	}
 	for _, s := range steps {
 		if s.last.ended == dies {
+			if strings.Contains(s.first, "amex") { // A total is added up anew. A difference is part of its job.
+				s.later = w.programOf(s.first)
+			}
 			w.note(s.name + " again")
 			s.last = w.attempt(s.name, s.later, failure{})
 		}
@@ -129,15 +181,22 @@ func (w *world) runTrip(trip []timedRequest) (steps []*tripStep) {
 
 // programOf fills a request in from the providers' books, as its author would from what stands.
 func (w *world) programOf(text string) []*move {
-	pay, rise := "add", int64(450)
+	pay, ann, rooms, flights := "add", int64(0), int64(90), int64(0)
 	for _, sale := range w.sales {
-		if sale.stands && sale.purpose == v1.Purpose_PURPOSE_HOLD {
+		switch {
+		case !sale.stands:
+		case sale.purpose == v1.Purpose_PURPOSE_HOLD:
 			pay = "capture"
-		} else if sale.stands && sale.subject == "ann" {
-			rise -= sale.paid
+		case sale.kind == "room" && sale.subject == "ann":
+			ann, rooms = sale.paid, rooms+sale.paid
+		case sale.kind == "room" && sale.subject != "dan":
+			rooms += sale.paid
+		case sale.kind == "flight":
+			flights += sale.paid
 		}
 	}
-	return parseMoves(strings.Split(strings.NewReplacer("PAY", pay, "RISE", fmt.Sprint(rise)).Replace(text), "; ")...)
+	words := strings.NewReplacer("PAY", pay, "RISE", fmt.Sprint(450-ann), "FALL", fmt.Sprint(200-ann), "ROOMS", fmt.Sprint(rooms), "ALL", fmt.Sprint(rooms+flights))
+	return parseMoves(strings.Split(words.Replace(text), "; ")...)
 }
 
 func (w *world) failLastRefund() {
@@ -181,12 +240,18 @@ func (w *world) judgeTrip(steps []*tripStep) outcome {
 	switch {
 	case onlyAdds && len(steps) > 0 && heard && !w.hasLostSomething():
 		return w.wrong("a step that only adds to the payment is refused")
+	case w.listed() && w.paysForRooms():
+		return outcome{safe, "it is listed, and the rooms are paid for"}
 	case w.listed():
 		return outcome{right, "it is listed"}
+	case heard && w.paysForRooms():
+		return outcome{safe, "a caller has heard of a refusal, and the rooms are paid for"}
 	case heard:
 		return outcome{right, "a caller has heard of a refusal"}
-	case !callsOff && !slices.ContainsFunc(w.sales, func(sale *providerSale) bool { return sale.stands && sale.subject == "ann" }):
+	case !callsOff && !slices.ContainsFunc(w.sales, func(sale *providerSale) bool { return sale.stands && sale.kind == "room" && sale.subject == "ann" }):
 		return w.wrong("Ann has lost her room")
+	case w.leavesUnaskedRoomsUnpaid(steps):
+		return outcome{right, "nobody has asked to pay for a room"}
 	case !w.paysForRooms() && !cancelsPayment(steps):
 		return w.wrong("the rooms cost more or less than is paid")
 	}
@@ -204,20 +269,49 @@ func cancelsPayment(steps []*tripStep) bool {
 
 // paysForRooms allows for tips and for goodwill. A charge that states no needs passes no goodwill on to the next.
 func (w *world) paysForRooms() bool {
-	var unpaid, goneGoodwill int64
+	unpaid, goneGoodwill := w.unpaid()
+	return unpaid == goneGoodwill || unpaid == 0
+}
+
+// leavesUnaskedRoomsUnpaid reports whether all that is open is the whole price of rooms which steps have booked without paying, and
+// which the payment is not for. A charge with no needs is for the rooms that came before it.
+func (w *world) leavesUnaskedRoomsUnpaid(steps []*tripStep) bool {
+	var price int64
+	for i, room := range w.sales {
+		onlyBooks := func(s *tripStep) bool { return s.name == room.step && !strings.Contains(s.first, "payment") }
+		isForIt := func(part *providerPart) bool {
+			switch {
+			case part.kind != "payment" || !part.sale.stands:
+				return false
+			case part.paysFor != nil:
+				return part.paysFor.Intent.Subject == "" || part.paysFor.Intent.Subject == room.subject
+			}
+			return part.priced || part.what == room.subject || part.opensSale() && slices.Index(w.sales, part.sale) > i
+		}
+		if slices.ContainsFunc(steps, onlyBooks) && !slices.ContainsFunc(w.parts, isForIt) {
+			price += room.paid
+		}
+	}
+	unpaid, _ := w.unpaid()
+	return price > 0 && unpaid == price
+}
+
+func (w *world) unpaid() (unpaid, goneGoodwill int64) {
 	for _, part := range w.parts {
 		switch {
 		case part.failed, part.purpose == v1.Purpose_PURPOSE_HOLD, part.purpose == v1.Purpose_PURPOSE_RELEASE, part.what == "tip":
 		case part.what == "goodwill":
 			goneGoodwill += part.moved * int64(count(!part.sale.stands))
 		case !part.sale.stands:
-		case part.kind == "room":
+		case part.kind != "payment":
 			unpaid += part.moved
+		case strings.HasPrefix(part.what, "taxed"):
+			unpaid -= part.moved * 10 / 11
 		default:
 			unpaid -= part.moved
 		}
 	}
-	return unpaid == goneGoodwill || unpaid == 0
+	return unpaid, goneGoodwill
 }
 
 func (w *world) stepsThatPaid() (steps []string) {

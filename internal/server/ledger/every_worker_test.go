@@ -183,6 +183,14 @@ func (a *worker) cancel(m *move) answer {
 	return answer{word: "cancelled"}
 }
 
+func (a *worker) keep(m *move, token string) answer {
+	result := a.ask(&v1.ResolveRequest{Attempt: a.ref, Token: token, Resolution: v1.Resolution_RESOLUTION_ADOPT, Seq: a.nextSeq()})
+	if result.GetError() != nil {
+		return a.refused(m, result)
+	}
+	return answer{word: "kept", what: a.made[token].what}
+}
+
 // call makes a call or a batch, and returns what it was told of each item.
 func (a *worker) call(m *move) (told []answer) {
 	items := m.calls()
@@ -194,6 +202,9 @@ func (a *worker) call(m *move) (told []answer) {
 	result := a.claim(m, requests)
 	if a.noteOutsideSale(m); a.ended != "" {
 		return nil
+	}
+	if m.orKeeps && verdict(result) == "DIFFERS" {
+		return []answer{a.keep(m, result.GetError().Refusal.Claims[0].Token)}
 	}
 	if result.GetError() != nil {
 		for _, item := range items {
@@ -275,6 +286,7 @@ func (a *worker) requestFor(m *move) *v1.ClaimRequest {
 	r := &v1.ClaimRequest{
 		Attempt: a.ref, ClaimId: strconv.FormatUint(a.nextSeq(), 10), Intent: m.intent(), Provider: "p", Request: []byte(m.what), Amount: m.amount,
 		IfDiffers: m.ifDiffers, CancelOnLoss: m.onLoss, InLoop: m.inLoop, Rollback: m.rollback, RaisesSeq: true, Seen: a.seen, WorkerTimeMs: a.nowMs, StandsAlone: a.standsAlone,
+		Strict: m.orKeeps,
 	}
 	if m.purpose != v1.Purpose_PURPOSE_UNSPECIFIED {
 		r.Terms = &v1.Terms{Purpose: m.purpose, Currency: "usd"}

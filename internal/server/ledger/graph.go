@@ -33,7 +33,7 @@ type node struct {
 
 	follows   offset // The effect that it replaces, swaps or amends.
 	how       relation
-	credit    int64  // For an amendment: the amount that its base had already put in the budget.
+	credit    int64  // For an amendment: the amount that its base had already put in the budget. Or see countLateParts.
 	successor offset // The latest claim to follow it.
 	vacated   bool   // See vacancies.
 	noted
@@ -150,9 +150,12 @@ func (t folder) creditAmendment(base *claim) {
 	if at == 0 || base.state == amended {
 		return
 	}
-	c := t.claimAt(at)
+	t.setCredit(t.claimAt(at), base.amount*int64(count(base.state.holds())))
+}
+
+func (t folder) setCredit(c *claim, credit int64) {
 	t.charge(c, -1)
-	t.graph.edit(at).credit = base.amount * int64(count(base.state.holds()))
+	t.graph.edit(c.at).credit = credit
 	t.charge(c, +1)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"intentledger/internal/server/ledger/naming"
 	"intentledger/internal/server/ledger/requests"
+	"intentledger/internal/server/wire"
 )
 
 // A follow-up may turn up after it was taken never to have happened. Cancelling it would undo its whole sale.
@@ -67,6 +68,37 @@ func (totals saleTotals) afterLateParts(late []*claim) saleTotals {
 func (t rulebook) withLateParts(b balance, sale *claim) *balance {
 	b.saleTotals = b.afterLateParts(t.partsBeside(sale))
 	return &b
+}
+
+// countLateParts follows a move of any part. Budgets and accounts count a part beside its sale for what it adds to that sale as it is
+// now. A late capture of 300 adds nothing while 700 is held, and 300 once that has been released.
+func (x *call) countLateParts(moved *claim) {
+	if moved.purpose() == unstated || moved.budget == "" && moved.stakes() == nil || x.graph == nil || x.env.Level < wire.EvidenceLevel {
+		return
+	}
+	if moved.commitSeq == 0 {
+		if moved.state != duplicate || x.graph.amendedBy(moved.at) == 0 {
+			return
+		}
+		moved = x.baseOf(moved)
+	}
+	if x.graph.amendedBy(moved.at) == 0 && len(x.graph.amenders[moved.at]) == 0 {
+		return
+	}
+	sale := x.heir(moved)
+	var sums saleTotals
+	var counted int64
+	if sale.state.holds() {
+		sums, counted = sale.sums(), sale.amount
+	}
+	for _, late := range oldestOf(x.partsBeside(sale), noLimit) {
+		sums = sums.after(late.stated, late.details().own)
+		adds := max(plus(max(sums.paid, 0), sums.held)-counted, 0)
+		counted += adds
+		if credit := max(late.amount-adds, 0); credit != x.graph.at(late.at).credit {
+			x.note(0, late.at, &wire.Note{Credit: new(credit)})
+		}
+	}
 }
 
 // isOverdrawn reports whether a sale has given back more than it has taken, even with its late parts.

@@ -169,6 +169,7 @@ func (x *call) followMove(c *claim, was *status) {
 	}
 	x.restoreSlot(c)
 	x.lapseAfterCapture(c)
+	x.countLateParts(c)
 }
 
 func (x *call) relistAll(claims []offset) {

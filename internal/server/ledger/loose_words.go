@@ -98,7 +98,7 @@ func explainLooseEnd(c *v1.Claim, end v1.LooseEnd) (why, remedy string) {
 			"Have a step make it again, or cancel those effects. To accept the loss, settle it as CANCELLED."
 	case v1.LooseEnd_LOOSE_END_UNFOUNDED:
 		if !c.Unfounded {
-			return "It is a charge that states no needs, and a booking that stood when it was made has been cancelled or changed. Or it leaves out a booking that the charge before it paid for.",
+			return "It is a charge that states no needs, and a booking that stood when it was made has been cancelled or changed. Or it leaves out a booking that the charge before it paid for, or its amount may be out of date.",
 				"Have a step replace it, cancel it or change its amount. If it is still right, settle it as KEPT. State the needs of charges, so that only their own bookings list them."
 		}
 		return "The effects that it needs are no longer those that it was made for: one has been added, cancelled or changed, or has ended.",

@@ -33,10 +33,17 @@ func (t rulebook) endedWhole(last *claim) bool {
 }
 
 // staysPending reports whether a part is still checked in a status in which it no longer stands. The cancellation of its
-// sale has counted on it, so its failure would leave money behind.
+// sale has counted on it, so its failure would leave the money wrong.
 func (t rulebook) staysPending(c *claim, next *status) bool {
-	return requests.IsFollowUp(c.purpose()) && next.commitSeq != 0 && !next.failed() &&
+	return (requests.IsFollowUp(c.purpose()) || c.purpose() == purposeCharge) && next.commitSeq != 0 && !next.failed() &&
 		(next.state == c.state || next.byHand == c.byHand || t.env.Held) // A person who has undone it has seen what was there, but a statement has not.
+}
+
+// mayHaveRefundedNothing is for word that a pending charge has ended. Its cancellation may have voided it, or may have refunded money
+// that never came. Only the cancel function's own answer, or a person, can tell.
+func (c *claim) mayHaveRefundedNothing(word *fact) bool {
+	answersCancel := c.state == cancelling && word.cause != causeReport
+	return c.isLeaving() && c.purpose() == purposeCharge && c.flags.has(flagPending) && !answersCancel && !word.manual
 }
 
 // refuseOverdraft refuses a person's amount by which a sale would have given back more than it has taken.

@@ -108,7 +108,7 @@ func (n *noted) code(c *codec) {
 
 // foldNodeNote is the part of foldNoted that a claim's node keeps.
 func (t folder) foldNodeNote(f *fact, note *wire.Note) {
-	if note.Wants == nil && note.Price == nil && note.Refunded == 0 && !note.Unrefunded && !note.Unowned && !note.Shared && !note.Unfounded {
+	if note.Wants == nil && note.Price == nil && note.Credit == nil && note.Refunded == 0 && !note.Unrefunded && !note.Unowned && !note.Shared && !note.Unfounded {
 		return
 	}
 	if t.graph == nil {
@@ -129,6 +129,9 @@ func (t folder) foldNodeNote(f *fact, note *wire.Note) {
 	if note.Price != nil {
 		n := t.graph.edit(at)
 		n.priced, n.price = true, *note.Price
+	}
+	if note.Credit != nil {
+		t.setCredit(c, *note.Credit)
 	}
 	if note.Unowned {
 		t.graph.setUnowned(at, c.heldSlot().kind)

@@ -1,11 +1,14 @@
 # YC9: a pending charge that is refunded and then fails is not listed
 
-Status: open.
+Status: fixed.
 
-A model tester cancelled a pending charge of 300, and its cancel function refunded it. The debit then failed. The bank was at -300, and nothing was listed. A pending capture is listed in the same story.
+A model tester cancelled a pending charge of 300, and its cancel function refunded it. The debit then failed. The bank was at -300, and nothing was listed.
 
-**Cause.** A cancelled sale's first part is no longer checked, and word that it has ended changes nothing.
+**Cause.** A cancelled sale's first part was no longer checked, and word that it had ended changed nothing.
 
-**No fix has been tried.** That word looks the same as one of a cancellation which voided the charge. Its chore does say `pending`. The cancellation could wait until the charge is final.
+**Fix.** A cancelled charge is checked until it is final, as a capture is. If it ends first, it is listed as CANCEL_UNPROVEN. Only the cancel function's own answer `ended` lists nothing.
+Having the cancellation wait until the charge is final was the other option. That would shut the task's gate for days, and let a debit go through that could have been voided.
 
-**Test.** `test/finds/pending/refunded_pending_charge_fails_unlisted.py`.
+**Cost.** A cancel function that voids a pending charge and answers `cancelled` gets it listed, once a check or a webhook says that it has ended. It should answer `ended`.
+
+**Test.** The last three scenarios in `pending_parts.txt`, and `test/finds/pending/refunded_pending_charge_fails_unlisted.py`.

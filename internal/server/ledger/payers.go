@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"slices"
+
+	"intentledger/internal/server/ledger/requests"
+)
+
+// One part of a sale has paid for each booking: the first whose needs had it. A part that names no booking has paid for those that
+// its amount covers. So a charge of 500 with no needs has paid for the room of 300 and the flight of 200 that stood then, and an add
+// of 200 with no needs for the flight that its own step had booked. See journal/who-has-paid.md.
+
+// pays reports whether a part has moved money for bookings. A refund is goodwill.
+func (c *claim) pays() bool { return !c.failed() && !c.givesBack() && c.purpose() != purposeHold }
+
+// payerOf returns the part of a sale that has paid for a booking at its present price, or nil. named is false if only its amount says so.
+func (t rulebook) payerOf(booking *claim, parts []*claim) (payer *claim, named bool) {
+	sale := parts[len(parts)-1]
+	isNeeded := t.hasBase(sale.at, t.heir(booking))
+	isIt := func(at offset) bool { return at >= booking.at && t.graph.original(at) == t.graph.original(booking.at) }
+	for _, part := range parts {
+		switch {
+		case part.at < booking.at || !part.pays():
+		case isNeeded && slices.ContainsFunc(t.partsNeededAtGrant(part), isIt):
+			if part.stepName != booking.stepName && !t.mayPayForOthers(part, sale) {
+				return nil, false
+			}
+			return part, true
+		case (part.stepName == booking.stepName || t.opensPayment(part)) && slices.ContainsFunc(t.paidSilentlyBy(part), func(c *claim) bool { return isIt(c.at) }):
+			return part, false
+		}
+	}
+	return nil, false
+}
+
+// payerOfLoss returns the part by which a sale stopped paying for a booking that was cancelled, or nil.
+func (t rulebook) payerOfLoss(booking *claim, parts []*claim) *claim {
+	sale := parts[len(parts)-1]
+	if sale.ends.has(endsOfBasis) {
+		return nil
+	}
+	return firstThat(parts, func(part *claim) bool {
+		return part.at > t.changedAt(booking.at) && part.pays() && (part.stepName == t.cancellerOf(booking) || t.mayPayForOthers(part, sale))
+	})
+}
+
+// mayPayForOthers reports whether a part may be for another step's booking. A follow-up is not if it leaves some of the price open, or
+// is just what its own step has booked. Say that Ann's room rises by 50 and Bob's falls by 50. Cy's add for her own room then makes
+// the total the price, and has paid for neither change.
+func (t rulebook) mayPayForOthers(part, sale *claim) bool {
+	return !requests.IsFollowUp(part.purpose()) || t.coversItsNeeds(sale) && part.stated.asked != t.priceChangeBy(part.stepName, sale)
+}
+
+func (t rulebook) coversItsNeeds(sale *claim) bool {
+	return plus(sale.totals().paid, t.refundedOf(sale)) >= totalOf(t.standingNeeds(sale))
+}
+
+// priceChangeBy adds up what a step has booked of a sale's needs, less the bookings that it has cancelled.
+func (t rulebook) priceChangeBy(stepName string, sale *claim) (change int64) {
+	for _, need := range t.standingNeeds(sale) {
+		for _, part := range t.partsOf(need) {
+			if part.stepName == stepName {
+				change += part.amount - t.totalsBefore(part).paid
+			}
+		}
+	}
+	cancellations := t.cancellationsOf(t.mustFindStep(stepName))
+	for _, ch := range cancellations[:min(len(cancellations), callsSearched)] {
+		if c := t.changedEffect(ch); c != nil && c.stepName != stepName && t.isBooking(c) {
+			change -= c.amount
+		}
+	}
+	return change
+}
+
+// opensPayment reports whether a part is a charge, or the first capture of a hold.
+func (t rulebook) opensPayment(part *claim) bool {
+	return part.purpose() == purposeCharge || part.purpose() == purposeCapture && t.onlyHeld(t.baseOf(part))
+}
+
+// paidSilentlyBy returns the bookings that a part has paid for without naming any. A follow-up may be for one of its own step, or
+// of its very amount.
+func (t rulebook) paidSilentlyBy(part *claim) []*claim {
+	if !part.pays() || part.purpose() == unstated || len(t.newNeedsOf(part)) > 0 {
+		return nil
+	}
+	opens, amount := t.opensPayment(part), part.details().own
+	bookings := slices.DeleteFunc(t.bookingsStandingAt(part), func(booking *claim) bool {
+		mayBeForIt := opens || amount == booking.amount || amount > booking.amount && part.stepName == booking.stepName
+		return !mayBeForIt || !requests.SameCurrency(booking.currency(), part.currency()) || !t.leftUnpaidBy(part)(booking)
+	})
+	var price int64
+	for _, booking := range bookings {
+		price = plus(price, booking.amount)
+	}
+	if opens && plus(amount, t.refundedOf(part)) < price {
+		return nil
+	}
+	return bookings
+}
+
+// bookingsStandingAt returns the latest bookings that stood when a part was granted.
+func (t rulebook) bookingsStandingAt(part *claim) (bookings []*claim) {
+	searched := min(max(part.commitSeq, 1)-1, callsSearched)
+	if searched == 0 {
+		return nil
+	}
+	for _, at := range slices.Backward(t.effectsAfter(part.commitSeq-1-searched, int(searched))) {
+		c := t.claimAt(t.claimAsOf(at).at)
+		hasLaterPart := func(later *claim) bool { return t.graph.original(later.at) == t.graph.original(c.at) }
+		stood := c.state == committed || c.state == amended || t.changedAt(c.at) > part.at
+		if c.at < part.at && c.commitSeq != 0 && stood && t.isBooking(c) && !slices.ContainsFunc(bookings, hasLaterPart) {
+			bookings = append(bookings, c)
+		}
+	}
+	return bookings
+}
+
+// droppedSilently returns the bookings that a sale had paid for without naming them, and that the charge in its place cannot have in
+// its amount. One that is worked out from its needs has nothing else in it.
+func (t rulebook) droppedSilently(c, earlier *claim, priced bool) (dropped []*claim) {
+	surplus := plus(c.amount, t.refundedOf(c)) - totalOf(t.standingNeeds(c))
+	for _, part := range t.partsOf(earlier) {
+		for _, booking := range t.paidSilentlyBy(part) {
+			if now := t.lastMade(t.graph.latestOf(booking.at)); now.state == committed && (priced || surplus < now.amount) {
+				dropped = append(dropped, now)
+			}
+		}
+	}
+	return dropped
+}
