@@ -387,6 +387,12 @@ The floor's p99 is above the ledger's calm one. The hosts' noise changes by the 
 
 A typical write takes 8 ms: a round trip of 3.1 from the worker's machine, one of 2.9 to a follower, and a sync of 1.3. But 1% of the round trips took over 57 ms. An effect costs the nodes 11.7 ms of CPU.
 
+## The question for the fifth table
+
+0.10.0 carries a steady group's entries past the Raft library, and keeps a much smaller heap. Both were timed only on three nodes that share a machine.
+On 300 nodes a group has about one write in each 60 ms, and its messages cross a real network. Does the direct path hold there through a rack's loss, its rebuild and its return?
+What does an effect cost the nodes now, and how far are the waits from the floor's? One machine cannot say, since 300 idle nodes take 19 of its cores.
+
 ## What is left to the floor
 
 These distances are the third table's. In the fourth, the hosts' noise hides the first two, and the failover's last partition took a second longer.
