@@ -14,7 +14,7 @@ type edit struct{ file, old, new string }
 var bugs = append([]bug{
 	// The disk.
 	{"acknowledging before fsync", []edit{
-		{"replica/raft.go", "last := r.log.Last()\n\tr.afterSync(func() {", "last := r.log.Last()\n\tfunc(now func()) { now() }(func() {"},
+		{"replica/unsynced.go", "r.host.AfterSync(r.oldestIsSynced)", "r.oldestIsSynced()"},
 	}},
 	{"a leader that counts its own unsynced copy", []edit{
 		{"replica/raft.go", "r.raft.Staged(m)", "r.deliver(m.Responses)\nm.Responses = nil"},

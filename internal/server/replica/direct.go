@@ -27,7 +27,7 @@ func (r *Replica) storeDirectly(entries []*pb.Entry, ack raftdriver.Ack) {
 		r.log.Append(entries)
 		r.standing.Appended()
 	})
-	r.answerOnceSynced(entries, nil, ack)
+	r.awaitSync(entries, unsynced{ack: ack})
 }
 
 // takeCommitted queues the entries that a leader's majority has acknowledged.

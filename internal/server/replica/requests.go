@@ -48,6 +48,8 @@ type requests struct {
 	slowUntil time.Duration // see CommitsPromptly
 	movedAt   time.Duration // see AwaitTransfer
 
+	spareRequests []*call.Request // the memory of the last proposal's, for the next
+
 	reads
 	jobs jobs
 }
@@ -208,7 +210,8 @@ func (r *Replica) proposeEntry(slice timeSlice) (size int) {
 		r.confirmReads()
 		return 0
 	}
-	requests := make([]*call.Request, 0, min(1+r.Gathered(), SliceBytes/smallCommand))
+	requests := slices.Grow(r.spareRequests, min(1+r.Gathered(), SliceBytes/smallCommand))
+	r.spareRequests = nil
 	// A batch of refusals is logged too, with no facts: they need a majority's word as well.
 	entry, committed := r.machine.Judge(func(judge func(*call.Request) bool) {
 		began := r.host.Spent()
@@ -267,6 +270,7 @@ func (r *Replica) commitProposal(size int) {
 	if p.checkpoint != nil {
 		r.commitCheckpoint(p.checkpoint)
 	}
+	r.spareRequests = slices.Delete(p.requests, 0, len(p.requests))
 }
 
 // tickRequests leaves a leader alone that is only slow. Its callers would come back with the same work.

@@ -19,8 +19,9 @@ const (
 
 // holdings is the replicas that a shard holds.
 type holdings struct {
-	replicas []*replica.Replica
-	awake    []*group // whose replicas need a Flush
+	replicas  []*replica.Replica
+	awake     []*group // whose replicas need a Flush
+	wereAwake []*group // kept for its memory
 
 	// stored is the version of the directory that is durable here. Replicas are made by it, so that a
 	// restart never finds a replica that its directory has not heard of yet.

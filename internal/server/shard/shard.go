@@ -108,7 +108,7 @@ func (s *Shard) Flush() (more bool) {
 	s.dispatchDeferred()
 	s.pace()
 	awake := s.awake
-	s.awake = nil
+	s.awake, s.wereAwake = s.wereAwake[:0], awake
 	for _, g := range awake {
 		g.awake = false
 		if g.replica != nil {

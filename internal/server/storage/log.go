@@ -60,7 +60,10 @@ type Log struct {
 	dropped  []*segment   // Those that the staged frame leaves behind.
 	out      *Write
 	sealed   uint64 // How many Writes there have been since Open.
-	idle     []byte // The buffer for the frame after this one.
+	// The memory for the frame after this one, and for its lists.
+	idle        []byte
+	idleEntries []stagedEntry
+	idleTouched []*GroupLog
 
 	keptShort bool
 	summaries summaries
@@ -242,9 +245,9 @@ func (l *Log) Seal() *Write {
 	l.sealed++
 	s.size += int64(len(l.frame))
 	l.frame, l.idle = append(l.idle[:0], zeros[:frameHeaderSize]...), nil
-	l.entries = make([]stagedEntry, 0, len(l.entries))
+	l.entries, l.touched, l.idleEntries, l.idleTouched = l.idleEntries, l.idleTouched, nil, nil
 	l.staged.Store(0)
-	l.mustSync, l.touched, l.dropped, l.expiry.removeFile = false, nil, nil, false
+	l.mustSync, l.dropped, l.expiry.removeFile = false, nil, false
 	if l.activeIsDone() {
 		l.startSegment(s.number + 1)
 	}
@@ -272,6 +275,7 @@ func (l *Log) Done(w *Write) {
 	for _, g := range w.touched {
 		g.evict()
 	}
+	l.idleEntries, l.idleTouched = slices.Delete(w.entries, 0, len(w.entries)), slices.Delete(w.touched, 0, len(w.touched))
 }
 
 // startSegment directs the staged frame, which must be empty, into a new segment.
