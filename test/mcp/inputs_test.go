@@ -17,6 +17,7 @@ func TestAChoreTakesItsInputsFromTheClaim(t *testing.T) {
 	runWithCards(t, map[string]func(*world, *cards){
 		"a variable is that of the proxy that booked":    variablesOfTheBooker,
 		"a credential is not stored":                     credentialNotStored,
+		"nor is one that the answer echoes":              credentialEchoed,
 		"an amended effect has its first arguments":      firstArguments,
 		"a receipt is the answer's own JSON":             plainReceipt,
 		"a claim of release 0.2 is replayed":             claimOfOldRelease,
@@ -104,6 +105,27 @@ func credentialNotStored(w *world, _ *cards) {
 	}
 	a.expect(tool("harbour_cancel", object{"id": "B1"}), "ok: Cancelled")
 	w.cancelledWith(cancels, `{"id":"B1","key":"hunter2"}`)
+}
+
+func credentialEchoed(w *world, _ *cards) {
+	around(w.Hotels, "harbour_book", func(_ context.Context, call *mcp.CallToolRequest, book func() (mcp.Result, error)) (mcp.Result, error) {
+		result, err := book()
+		booked := result.(*mcp.CallToolResult)
+		booked.StructuredContent = object{"id": "https://harbour.example/B1?key=open+%26+sesame", "status": "confirmed", "sent": call.Extra.Header.Get("Authorization")}
+		return booked, err
+	})
+	w.env = []string{"HARBOUR_KEY=open & sesame"}
+	w.set("upstream.headers", `{"Authorization": "Bearer {env.HARBOUR_KEY}"}`)
+	cancels := w.recordCancels(`{"id": "{result.id}"}`)
+	a := w.start()
+	a.expect(harbour("Quayside"), "ok")
+	if receipt := string(w.firstEffect().Receipt); strings.Contains(receipt, "sesame") || strings.Count(receipt, "REDACTED") < 2 {
+		w.Errorf("the claim holds %s", receipt)
+	}
+	a.expect(tool("harbour_cancel", object{"id": "https://harbour.example/B1?key=REDACTED"}), "error: Not done: .*stands")
+	if len(cancels) > 0 {
+		w.Errorf("a cancel was sent with %v", <-cancels)
+	}
 }
 
 func firstArguments(w *world, _ *cards) {

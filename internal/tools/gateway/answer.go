@@ -44,7 +44,7 @@ func (g *Gateway) send(ctx context.Context, to *api, q *request, header http.Hea
 	defer res.Body.Close()
 	a := &answer{status: res.StatusCode, header: res.Header, room: g.answers.Meter(ctx, res.Body, res.ContentLength)}
 	a.body, a.err = a.room.ReadAll()
-	a.body = to.maskBody(a.body)
+	a.body = to.secrets.Mask(a.body)
 	to.maskHeaders(a.header)
 	return a
 }

@@ -283,7 +283,7 @@ func (duties) Stored(receipt []byte) rules.Answer { return stored(receipt) }
 // an assumed effect, which has no answer to read.
 func (r *route) canUndo(claim *client.Claim, call *request) bool {
 	return r.Cancel != nil && !claim.Assumed && len(claim.Amended) == 0 && !rules.CouldBeReplayed(r.Cancel.refs, claim) &&
-		!isMasked(r.Cancel.refs, r.scopeOf(call, claim)) && !r.PassesOldAmount(r.Cancel.refs, r.scopeOf(call, claim), claim) && r.canFind(call, !r.Cancel.refs.Uses(rules.FromResult)) == nil
+		!rules.IsMasked(r.Cancel.refs, r.scopeOf(call, claim)) && !r.PassesOldAmount(r.Cancel.refs, r.scopeOf(call, claim), claim) && r.canFind(call, !r.Cancel.refs.Uses(rules.FromResult)) == nil
 }
 
 func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, _ error) {

@@ -46,7 +46,7 @@ type api struct {
 	name        string
 	base        *url.URL
 	credentials []placed
-	secrets     []string // As an answer may spell them.
+	secrets     rules.Secrets
 	routes      []*route // The most specific first.
 	passed      []pattern
 }
@@ -158,7 +158,7 @@ func (a *api) validateCredentials(m *rules.Mistakes, key string) {
 		m.Only(key, value)
 		m.Add(where.source == rules.FromHeader && strings.ContainsFunc(value.String(), isControl), key, "has a line break or another control character")
 		a.credentials = append(a.credentials, placed{where, value.String()})
-		a.secrets = append(a.secrets, secretsIn(where, value)...)
+		a.secrets = append(a.secrets, rules.SecretsIn(where.name, value)...)
 	}
 }
 

@@ -202,7 +202,7 @@ func (c *call) refuseSecond(effect *client.Claim) *reply {
 	if maker != nil {
 		if names := c.route.api.differingHeaders(c.request, earlier); len(names) > 0 {
 			r.problem.Message += " It differs in the headers " + strings.Join(names, ", ") + ". If those do not matter, it is a retry, and the gateway's file should list them under pass_headers."
-			if slices.ContainsFunc(names, func(name string) bool { return secretName.MatchString(name) || namesAccount.MatchString(name) }) {
+			if slices.ContainsFunc(names, func(name string) bool { return rules.SecretName.MatchString(name) || namesAccount.MatchString(name) }) {
 				return r // The answer may be another account's.
 			}
 		}

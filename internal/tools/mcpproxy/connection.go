@@ -20,7 +20,7 @@ type connection struct {
 func (p *Proxy) dial(ctx context.Context) (c *connection, err error) {
 	c = &connection{}
 	newest := &mcp.ClientSessionOptions{ProtocolVersion: p.protocols()[0]}
-	c.ClientSession, err = mcp.NewClient(identity, p.clientOptions(&c.open)).Connect(ctx, p.config.Upstream.transport(p.config.room), newest)
+	c.ClientSession, err = mcp.NewClient(identity, p.clientOptions(&c.open)).Connect(ctx, p.config.Upstream.transport(p.config.room, p.log), newest)
 	return c, withoutURL(err)
 }
 

@@ -13,6 +13,9 @@ import (
 // An answer is small, medium or large, by these limits on its bytes. A small one needs no room, since its request has some.
 const smallAnswer, mediumAnswer, largeAnswer = 32 << 10, 1 << 20, 16 << 20
 
+// MaxAnswer is the most bytes that an answer may have, where there is a Room.
+const MaxAnswer = largeAnswer
+
 var errAnswerTooLarge = errors.New("the answer is over 16 MiB")
 
 // Room bounds the bytes of the answers that are in memory. An answer waits for room, since to refuse it would put its call in doubt.
