@@ -105,7 +105,7 @@ func (a *Attempt) do(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 
 // report sends a Commit or Fail. Only this process knows what they say, so they are tried
 // for a little longer than ctx lasts. If one still has no answer the attempt ends, so that
-// the lease runs out and the claim is checked, rather than staying CLAIMED. Word that a call was not made then goes on in the background.
+// the lease runs out and the claim is checked, rather than staying CLAIMED. Word that a call was made, or was not, then goes on in the background.
 func (a *Attempt) report(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 	res, err := a.do(ctx, op)
 	if _, cut := errors.AsType[*interrupted](err); cut {
@@ -114,8 +114,8 @@ func (a *Attempt) report(ctx context.Context, op *v1.Op) (*v1.Result, error) {
 		res, err = a.do(late, op)
 	}
 	if _, cut := errors.AsType[*interrupted](err); cut {
-		if fail := op.GetFail(); (fail.GetDeclined() || fail.GetNeverAssume()) && !a.halted.Load() && a.standIn == nil {
-			a.client.failUntilHeard(op)
+		if late, token := lateWord(op); late != nil && !a.halted.Load() && a.standIn == nil {
+			a.client.reportUntilHeard(late, token)
 		}
 		a.end(err)
 	}

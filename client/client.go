@@ -60,7 +60,7 @@ type core struct {
 	log       *slog.Logger
 	wallClock func() time.Time
 	hooks     Hooks
-	unheard   unheardFails
+	unheard   unheardReports
 
 	kinds sync.Map // By name, the ready.Kind of each provider that this client has set or served, and that needs the token.
 

@@ -122,3 +122,29 @@ func TestADeclineIsSentUntilItIsHeard(t *testing.T) {
 	must(t, err)
 	equal(t, "the retry's receipt", string(receipt), "sent")
 }
+
+func TestACommitIsSentUntilItIsHeard(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, 1)
+	tr := newTrip(t, client.Options{Addrs: cluster.Addrs()})
+	must(t, tr.client.SetProvider(tr.ctx, client.Provider{Name: "mail"}))
+	ctx, giveUp := context.WithCancel(tr.ctx)
+	defer giveUp()
+	e := mailTo("ann", "mail", nil)
+	e.Call = func(context.Context, *client.Grant) ([]byte, error) {
+		must(t, cluster.Nodes[0].Kill())
+		giveUp()
+		return []byte("the first"), nil
+	}
+	if _, err := tr.client.Perform(ctx, tr.step("mail"), e); err == nil {
+		t.Error("a call is done without the ledger")
+	}
+	must(t, cluster.Nodes[0].Start())
+	retry := tr.step("mail")
+	retry.Takeover = true
+	patient, cancel := context.WithTimeout(tr.ctx, 30*time.Second)
+	defer cancel()
+	receipt, err := tr.client.Perform(patient, retry, mailTo("ann", "mail", nil))
+	must(t, err)
+	equal(t, "the retry's receipt", string(receipt), "the first")
+}

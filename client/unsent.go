@@ -12,7 +12,7 @@ import (
 )
 
 // Where no check can tell, the ledger goes by what it was told: a call that has no start on record never left, and one that has may be
-// assumed. So a start is recorded before Call runs, and word that the call was not made is sent until it is heard.
+// assumed. So a start is recorded before Call runs, and word that the call was made, or was not, is sent until it is heard.
 
 // markStart comes before Call. After an error no call may be made, and the grants have been given back.
 func (a *Attempt) markStart(all ...*sending) error {
@@ -61,15 +61,28 @@ func (s *sending) showsNoSend() bool {
 	return isOwn || errors.Is(s.callErr, ErrPaused) || errors.Is(s.callErr, ErrSealed) || errors.Is(s.callErr, errNoOutcome)
 }
 
-// unheardFails are those that their callers have stopped waiting for. There is at most one for each call that was under way when the ledger went.
-type unheardFails struct {
+// unheardReports are the Commits and Fails that their callers have stopped waiting for. There is at most one for each call that was under way when the ledger went.
+type unheardReports struct {
 	mu     sync.Mutex
-	byTask map[string]map[string]chan struct{} // By token. Each is closed once its Fail is answered.
+	byTask map[string]map[string]chan struct{} // By token. Each is closed once it is answered.
 }
 
-// failUntilHeard sends a Fail in the background, for as long as the client is open.
-func (c *Client) failUntilHeard(op *v1.Op) {
-	u, task, token, heard := &c.unheard, op.Task(), op.GetFail().Token, make(chan struct{})
+// lateWord returns what the ledger must still hear of an unanswered report, or nil. Its caller has been told that the step failed,
+// so it does not finish that. The caller may reuse its receipt's memory.
+func lateWord(op *v1.Op) (_ *v1.Op, token string) {
+	if c := op.GetCommit(); c != nil {
+		late := &v1.CommitRequest{Attempt: c.Attempt, Token: c.Token, Receipt: slices.Clone(c.Receipt), Amount: c.Amount, Pending: c.Pending}
+		return &v1.Op{Request: &v1.Op_Commit{Commit: late}}, c.Token
+	}
+	if fail := op.GetFail(); fail.GetDeclined() || fail.GetNeverAssume() {
+		return op, fail.Token
+	}
+	return nil, ""
+}
+
+// reportUntilHeard sends a Commit or Fail in the background, for as long as the client is open.
+func (c *Client) reportUntilHeard(op *v1.Op, token string) {
+	u, task, heard := &c.unheard, op.Task(), make(chan struct{})
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.byTask[task][token] != nil {
@@ -81,7 +94,7 @@ func (c *Client) failUntilHeard(op *v1.Op) {
 	u.byTask[task][token] = heard
 	go func() {
 		if event := c.exchange(c.open, op, nil); event.Result == nil {
-			c.log.Warn("intentledger: the ledger never heard how a call failed, so it may take that call for made", "task", task, "token", token, "error", event.Err)
+			c.log.Warn("intentledger: the ledger never heard how a call ended, so it may take that call for made", "task", task, "token", token, "error", event.Err)
 		}
 		u.mu.Lock()
 		defer u.mu.Unlock()
@@ -92,12 +105,12 @@ func (c *Client) failUntilHeard(op *v1.Op) {
 	}()
 }
 
-// await returns once the ledger has heard those of a task. Until then the end of their attempt could have their calls assumed.
-func (u *unheardFails) await(ctx context.Context, task string) error {
+// await returns once the ledger has heard those of a task. Until then the end of their attempt could have their calls assumed, or left to a person.
+func (u *unheardReports) await(ctx context.Context, task string) error {
 	u.mu.Lock()
 	var waits []chan struct{}
-	if fails := u.byTask[task]; fails != nil {
-		waits = slices.Collect(maps.Values(fails))
+	if reports := u.byTask[task]; reports != nil {
+		waits = slices.Collect(maps.Values(reports))
 	}
 	u.mu.Unlock()
 	for _, heard := range waits {
@@ -109,7 +122,7 @@ func (u *unheardFails) await(ctx context.Context, task string) error {
 }
 
 // drain waits briefly for those of all tasks.
-func (u *unheardFails) drain() {
+func (u *unheardReports) drain() {
 	ctx, cancel := context.WithTimeout(context.Background(), grace)
 	defer cancel()
 	u.mu.Lock()

@@ -37,6 +37,8 @@ A client of 0.9.0 makes no promise. Its grants at such a provider now say `searc
 It may still commit. So the client declines in the background until the ledger answers, and holds the task's next Begin and the Release back. A new leader starts each lease anew, so the decline usually comes first.
 If it does not, an assumed claim is taken back and listed. One that waits for a person is voided, but only once a worker has said that there is no check, since a check could be repeating the call.
 
+A Commit goes on in the same way ([YU2](bugs/YU2-a-clear-success-is-dropped-in-an-outage.md)).
+
 ## Errors
 
 A pause, a `KeyError` or the SDK's own error says nothing of a send, in either direction. Declining would mail twice if the tool had sent first, so these go to a person. That holds for a returned generator too: the function that made it has run.
@@ -75,4 +77,4 @@ Until the last piece the attempt is live, so nothing is granted that could not h
 
 - A worker that dies between its Mark and its send loses that mail. No record can close that gap.
 - If the leader changes between two pieces, and the worker is alive after all, its attempt goes on with some calls in doubt. At a lookup provider, one that it sends after the bound becomes a stray.
-- A fenced tool at a lookup provider may read its token long after the bound. A search between that Mark and its send frees the slot, and the call becomes a stray. This was read, and not run.
+- A late decline at a provider that nobody serves waits for a person ([YU3](bugs/open/YU3-a-late-decline-frees-nothing-under-ask.md)).

@@ -139,7 +139,9 @@ def test_a_mail_whose_receipt_cannot_be_stored_has_been_sent(ledger, task):
     assert step.perform(il.Intent("mail"), lambda _: object(), provider=provider, request="hello") is None
 
 
-def test_a_decline_is_sent_until_it_is_heard(ledger, task, monkeypatch):
+@pytest.fixture
+def away(monkeypatch):
+    """While it is set, the ledger does not answer."""
     away, do = threading.Event(), Cluster.do
 
     async def unless_away(cluster, *args, **options):
@@ -148,14 +150,27 @@ def test_a_decline_is_sent_until_it_is_heard(ledger, task, monkeypatch):
             raise il.Unavailable("no answer")
         return await do(cluster, *args, **options)
 
+    monkeypatch.setattr(Cluster, "do", unless_away)
+    return away
+
+
+def test_a_decline_is_sent_until_it_is_heard(ledger, task, away):
     def declining(_grant):
         away.set()
         raise il.Declined
 
-    monkeypatch.setattr(Cluster, "do", unless_away)
     ledger.set_provider(provider := il.Provider(task, if_unknown="assume_done"))
     step, terms = ledger.step(task, "notify", takeover=True), dict(provider=provider, request="hello")
     with pytest.raises(il.Unavailable):
         step.perform(il.Intent("mail"), declining, **terms)
     away.clear()
     assert step.perform(il.Intent("mail"), lambda _: "sent", **terms) == "sent"
+
+
+def test_a_commit_is_sent_until_it_is_heard(ledger, task, away):
+    ledger.set_provider(provider := il.Provider(task))
+    step, terms = ledger.step(task, "notify", takeover=True, patience=5), dict(provider=provider, request="hello")
+    with pytest.raises(il.Unavailable):
+        step.perform(il.Intent("mail"), lambda _: away.set() or "the first", **terms)
+    away.clear()
+    assert step.perform(il.Intent("mail"), lambda _: "the second", **terms) == "the first"

@@ -12,7 +12,7 @@ import { Table } from "./table.js";
 import { batching, type LeaseOrder, type Notice, type Question, type Reply, type Request, type Settings } from "./thread/messages.js";
 import { encodeOp, type OpInit } from "./thread/op.js";
 import { traceparent } from "./tracing.js";
-import { UnheardFails } from "./unsent.js";
+import { UnheardReports } from "./unsent.js";
 import { Wire } from "./wire.js";
 
 export type Method = OpInit["case"];
@@ -39,7 +39,7 @@ export class Bridge {
   probe: Probe | undefined;
   /** Aborts once the thread has loaded its code, or has failed to. */
   readonly started = new Stop();
-  readonly unheard: UnheardFails;
+  readonly unheard: UnheardReports;
   /** While a test has the client frozen: the sending and hearing that is put off. */
   #putOff: (() => void)[] | undefined;
   readonly #port: MessagePort;
@@ -57,7 +57,7 @@ export class Bridge {
     readonly codec: Codec,
     readonly warn: (message: string) => void = console.warn,
   ) {
-    this.unheard = new UnheardFails(this, settings.retryMs);
+    this.unheard = new UnheardReports(this, settings.retryMs);
     const { port1, port2 } = new MessageChannel();
     this.#port = port1;
     const post = batching(port1, queueMicrotask); // The caller's code may block this thread next.

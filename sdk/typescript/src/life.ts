@@ -215,7 +215,7 @@ export class Life {
   /**
    * Sends a Commit or Fail. Only this process knows what they say, so they outlast the signal
    * a little. If one still has no answer the attempt ends, so that the lease runs out and the
-   * claim is checked, rather than staying claimed. Word that a call was not made then goes on in the background.
+   * claim is checked, rather than staying claimed. Word that a call was made, or was not, then goes on in the background.
    */
   async report<M extends "commit" | "fail">(method: M, request: RequestOf<M>, signal: Signal): Promise<ResponseOf<M> | LedgerError> {
     const late = new Stop();
@@ -223,8 +223,9 @@ export class Life {
     try {
       return await this.send(method, request, late);
     } catch (error) {
-      const { token, declined, tokenUnread, neverAssume } = request as RequestOf<"fail">;
-      if (declined || neverAssume) this.bridge.unheard?.add(this.ref.task, { attempt: this.ref, token, declined, tokenUnread, neverAssume });
+      const { token, declined, tokenUnread, neverAssume, receipt, amount, pending } = request as RequestOf<"fail"> & RequestOf<"commit">;
+      if (method === "commit") this.bridge.unheard?.add(this.ref.task, "commit", { attempt: this.ref, token, receipt, amount, pending });
+      else if (declined || neverAssume) this.bridge.unheard?.add(this.ref.task, "fail", { attempt: this.ref, token, declined, tokenUnread, neverAssume });
       this.end(error);
       throw error;
     } finally {

@@ -97,3 +97,14 @@ test("a decline is sent until it is heard", async (t) => {
   t.mock.restoreAll();
   assert.equal(await ledger.run({ ...step, takeover: true }, async (attempt) => (await mail(attempt, "ann")).receipt), "sent");
 });
+
+test("a commit is sent until it is heard", async (t) => {
+  const { step, mail } = await mailing({});
+  function sending(): string {
+    t.mock.method(Bridge.prototype, "send", () => Promise.reject(new LedgerError("unavailable", "no answer")));
+    return "the first";
+  }
+  await assert.rejects(ledger.run(step, (attempt) => mail(attempt, "ann", { call: sending })), { code: "unavailable" });
+  t.mock.restoreAll();
+  assert.equal(await ledger.run({ ...step, takeover: true, patienceMs: 5_000 }, async (attempt) => (await mail(attempt, "ann")).receipt), "the first");
+});

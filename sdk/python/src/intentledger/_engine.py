@@ -34,7 +34,7 @@ from .errors import Ended, Invalid
 
 T = TypeVar("T")
 _STOPS_WITHIN = 4 * GRACE
-"""The observer, the jobs and unheard Fails each get a grace. A slower core is waiting for the thread that closes it."""
+"""The observer, the jobs and unheard reports each get a grace. A slower core is waiting for the thread closing it."""
 
 
 class _End(NamedTuple):

@@ -20,7 +20,7 @@ from .._values import decode
 from .link import Link
 from .nodes import Nodes
 from .turnstile import turnstile
-from .unsent import UnheardFails
+from .unsent import UnheardReports
 
 R = TypeVar("R", bound=Message[Any])
 
@@ -123,7 +123,7 @@ class Cluster:
     def __init__(self, settings: Settings) -> None:
         self.timeout = settings.timeout
         self.nodes = Nodes(settings)
-        self.unheard = UnheardFails(self.do)
+        self.unheard = UnheardReports(self.do)
         self._answers, self._answers_at_outage = 0, -1
 
     def is_outage(self, waited: float) -> bool:

@@ -21,7 +21,7 @@ from .cluster import Cluster, R
 from .leases import Lease
 from .observer import Observer
 from .scope import Scope
-from .unsent import UnheardFails
+from .unsent import UnheardReports
 
 _NO_CHANGES = "observe-only mode cannot cancel, replace, swap or amend an effect: use a protected client"
 _MAY_CANCEL = pb.IfDiffers.REPLACE, pb.IfDiffers.SWAP, pb.IfDiffers.KEEP_OR_SWAP
@@ -67,7 +67,7 @@ class _StandIn:
         self._asked: dict[str, pb.ClaimRequest] = {}
         self._claims: dict[str, pb.Claim] = {}
         self._decisions: dict[str, pb.Decision] = {}
-        self.unheard = UnheardFails(self.do)
+        self.unheard = UnheardReports(self.do)
 
     async def do(self, request: Message[Any], response: type[R], *, elsewhere: bool = False) -> R:
         return cast(R, await self._answer(request) or response())

@@ -22,7 +22,7 @@ from .._core.cluster import Cluster, R
 from .._core.inbox import soon
 from .._core.leases import Renewer
 from .._core.link import TICK, Link
-from .._core.unsent import UnheardFails
+from .._core.unsent import UnheardReports
 from .._engine import Engine, Job, Work
 from .._gen.intentledger.v1 import ledger_pb as pb
 from .._grant import Grant
@@ -113,7 +113,7 @@ class _GatedCluster:
 
     def __init__(self, cluster: Cluster, halt: Halt) -> None:
         self._cluster, self._halt = cluster, halt
-        self.nodes, self.timeout, self.unheard = cluster.nodes, cluster.timeout, UnheardFails(self.do)
+        self.nodes, self.timeout, self.unheard = cluster.nodes, cluster.timeout, UnheardReports(self.do)
         self.pick, self.doubt, self.hurry = cluster.nodes.pick, cluster.nodes.doubt, cluster.nodes.hurry
 
     def links(self) -> list[Link]:
