@@ -7,7 +7,7 @@ import re
 import sys
 import typing
 import uuid
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pydantic
 import pytest
@@ -223,6 +223,15 @@ def test_an_approved_call_that_is_declined_keeps_the_step_from_finishing(desk):
 
     with pytest.raises(il.Unmet):
         desk.run(briefing, approved=desk.run(ask).question)
+
+
+@pytest.mark.parametrize("booked_after_all", [False, True])
+def test_a_no_does_not_make_up_for_an_earlier_call_that_was_declined(desk, booked_after_all):
+    first = desk.run(lambda talk: talk.pause(both("full")[:1])).question
+    second = desk.run(lambda talk: talk.pause(both("ritz")[2:]), approved=first).question
+    third = desk.run(lambda talk: talk.pause(seat("ann")), rejected=second).question
+    with nullcontext() if booked_after_all else pytest.raises(il.Unmet):
+        desk.run(lambda talk: talk.turn(both("ritz")[:1] if booked_after_all else []), rejected=third)
 
 
 def test_a_model_that_only_ends_keeps_more_effects_than_its_briefing_can_show(desk):

@@ -168,6 +168,27 @@ test("an approved call that is declined keeps the step from finishing", async ()
   await assert.rejects(run(briefing, { approved: question }), { code: "unmet" });
 });
 
+for (const bookedAfterAll of [false, true]) {
+  test(`a no does not make up for an earlier call that was declined: ${String(bookedAfterAll)}`, async () => {
+    const { run } = await desk();
+    const book = (room: string): Call[] => [{ id: room, name: "book", args: { room } }];
+    const { question: first } = await run((talk) => talk.pause(book("full")));
+    const { question: second } = await run((talk) => talk.pause(letter), { approved: first });
+    const { question: third } = await run((talk) => talk.pause(seat("ann")), { rejected: second });
+    const last = run(async (talk) => (await talk.turn(bookedAfterAll ? book("ritz") : []), "done"), { rejected: third });
+    if (bookedAfterAll) assert.deepEqual(await last, { result: "done" });
+    else await assert.rejects(last, { code: "unmet" });
+  });
+}
+
+test("a question may have objects with no prototype", async () => {
+  const { hotel, run } = await desk();
+  const bare = (fields: object) => Object.assign(Object.create(null) as object, fields);
+  const { question } = await run((talk) => talk.pause(both(bare({ room: "ritz", stays: [bare({ from: new Date(0) })] }))));
+  await run(briefing, { approved: question });
+  assert.equal(hotel.calls, 2);
+});
+
 test("a model that only ends keeps more effects than its briefing can show", async () => {
   const { hotel, run } = await desk();
   const { question: first } = await run(async (talk) => (await talk.turn(Array.from({ length: 70 }, (_, i) => seat(`guest ${i}`)).flat()), talk.pause(letter)));

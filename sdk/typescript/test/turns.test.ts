@@ -183,6 +183,15 @@ for (const { it } of suites) {
     });
   }
 
+  it("a protected call that has a model work for it is judged by its claim", async ({ hotel, bank, tools, run }) => {
+    const draft = ai.tool({ inputSchema: z.object({}), execute: () => "a wish for a quiet room" });
+    const call = async (_: unknown, grant: Grant) => {
+      await ai.generateText({ model: scripted([["draft", {}]]), tools: { draft }, prompt: "go" });
+      return hotel.book(grant);
+    };
+    assert.deepEqual([(await run([[harbour, pay], "paid"], { tools: tools({ call }) })).result, hotel.calls, bank.calls], ["paid", 1, 1]);
+  });
+
   it("a charge does not follow a sub-agent that failed to book", async ({ bank, tools, run }) => {
     const late: Move = () => setTimeout(1_200, [harbour]);
     await assert.rejects(run([[delegate, pay], "sorry"], delegating(tools(soldOut), [late, "sorry"])), { code: "unmet" });

@@ -154,6 +154,12 @@ for (const { way, it, open } of suites) {
     assert.deepEqual([(await run([[harbour], [pay]], { stopWhen }, { requires })).paused, hotel.calls, bank.calls], [false, 1, 1]);
   });
 
+  it("a run does not end on a tool whose arguments are invalid", async ({ tools, run }) => {
+    const options = { tools: { ...tools(), answer: tool({ inputSchema: z.object({ text: z.string() }), execute: () => "" }) }, stopWhen: hasToolCall("answer") };
+    await assert.rejects(run([[harbour], [["answer", { text: 7 }]]], options), { code: "unmet" });
+    assert.equal((await run([[["answer", { text: "booked" }]]], options)).paused, false);
+  });
+
   it("a mistake in the program ends the run", async ({ tools, run }) => {
     for (const [paying, message] of [[{ purpose: undefined, currency: undefined }, /purpose/], [{ provider: "unset" }, /provider "unset"/]] as const) {
       for (const turn of [[pay], [pay, harbour]]) await assert.rejects(run([turn, "sorry"], { tools: tools({}, paying) }, { allowUndone: true }), message);

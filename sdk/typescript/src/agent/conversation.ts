@@ -6,7 +6,7 @@ import { IfDiffers, TurnCallEnd } from "../gen/intentledger/v1/ledger_pb.js";
 import { follow, Stop } from "../signals.js";
 import type { Step } from "../step.js";
 import { type Ask, wireId } from "./call.js";
-import { type Pause, recallPause, storePause, wordingOf } from "./pause.js";
+import { failuresBefore, type Pause, recallPause, storePause, wordingOf } from "./pause.js";
 import type { Member, Turn } from "./turn.js";
 
 export interface AgentStep extends Step {
@@ -49,12 +49,12 @@ export class Conversation {
 
   /**
    * In place of `open`, for a new model that follows the attempt which took a question's answer. It remembers nothing,
-   * so it owes every effect, as any retry does. After a yes it also answers for the failures.
+   * so it owes every effect, as any retry does. It also answers for the failures, except for the calls that a person has just said no to.
    */
   async follow(answered: Conversation, saidYes: boolean): Promise<string> {
     const { resumed, attempt: { parts: { outcomes } } } = answered;
     const known = resumed && { ...resumed, told: [], approved: [], outcomes: outcomes.all, malformed: [...outcomes.malformed] };
-    const briefing = await this.#open(saidYes ? known : undefined);
+    const briefing = await this.#open(saidYes ? known : known && failuresBefore(known));
     if (saidYes) this.attempt.parts.outcomes.lastFailure = outcomes.lastFailure;
     for (const token of answered.approved) this.approved.add(token);
     for (const token of [...answered.told, ...answered.#briefed]) this.#briefed.add(token); // A briefing has room for only some of them.
@@ -90,14 +90,14 @@ export class Conversation {
   }
 
   /** `asWritten` gives a call's input as the model wrote it. */
-  async pause(marks: string[], { members, refused }: Turn, asWritten: (tool: string, input: unknown) => unknown, parsed?: Pause["parsed"]): Promise<void> {
+  async pause(marks: string[], { members, refused }: Turn, asWritten: (tool: string, input: unknown) => unknown, ofHooks?: Pick<Pause, "parsed" | "beforeQuestion">): Promise<void> {
     const { outcomes } = this.attempt.parts;
     await storePause(this.attempt, {
       marks,
       told: [...this.told],
       briefed: [...this.#briefed],
       approved: [...this.approved],
-      parsed,
+      ...ofHooks,
       outcomes: outcomes.all,
       malformed: [...outcomes.malformed],
       turnRefused: refused,

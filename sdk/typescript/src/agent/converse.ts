@@ -81,8 +81,10 @@ export class Talk {
     const parsed = packParsed(members);
     for (const member of members) if (member.state === "waiting") member.state = "paused";
     const [turn, id] = [new Turn(this.conversation, members), randomUUID()];
+    const { all, malformed } = this.conversation.attempt.parts.outcomes;
+    const beforeQuestion = { outcomes: all.length, malformed: [...malformed] };
     this.conversation.closeTurn(turn);
-    await this.conversation.pause([id], turn, (_, input) => input, parsed);
+    await this.conversation.pause([id], turn, (_, input) => input, { parsed, beforeQuestion });
     this.question = { id, calls: members.map(({ id, tool, input }) => ({ id, name: tool, args: asJson(input) })) };
     if (this.conversation.attempt.parts.life.observed) this.question.parsed = parsed;
     throw (this.#failure = new LedgerError("paused", "the step waits for an approval"));

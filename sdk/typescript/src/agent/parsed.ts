@@ -9,8 +9,17 @@ export function asJson(value: unknown): unknown {
 
 /** By their ids, the packed arguments of those calls that JSON would change. */
 export function packParsed(calls: readonly { id: string; tool: string; input: unknown }[]): Record<string, string> {
-  const changed = calls.filter(({ input }) => !isDeepStrictEqual(asJson(input), input));
+  const changed = calls.map((call) => ({ ...call, input: withPrototypes(call.input) })).filter(({ input }) => !isDeepStrictEqual(asJson(input), input));
   return Object.fromEntries(changed.map(({ id, tool, input }) => [id, pack(tool, input)]));
+}
+
+/** Some parsers make objects with no prototype. Those are as good as plain ones, which is how they come back. */
+function withPrototypes(value: unknown): unknown {
+  if (Array.isArray(value)) return value.map(withPrototypes);
+  if (value instanceof Map) return new Map([...value].map(withPrototypes) as [unknown, unknown][]);
+  if (value instanceof Set) return new Set([...value].map(withPrototypes));
+  if (typeof value !== "object" || value === null || ![null, Object.prototype].includes(Object.getPrototypeOf(value) as object | null)) return value;
+  return Object.fromEntries(Object.entries(value).map(([name, part]) => [name, withPrototypes(part)]));
 }
 
 export function unpack(packed: string): unknown {

@@ -25,6 +25,8 @@ export interface Memo {
   approved?: string[];
   /** Under the hooks, by a call's id: its arguments, if JSON would change them. See parsed.ts. */
   parsed?: Record<string, string>;
+  /** Under the hooks: how many of the outcomes, and which malformed calls, came before the question. A no leaves those standing. */
+  beforeQuestion?: { outcomes: number; malformed: string[] };
   outcomes: CallOutcome[];
   malformed: string[];
   /** A call of the turn that paused was refused, so those that await approval must not be sent either. */
@@ -89,4 +91,10 @@ export function recallPause(attempt: Attempt, marks: ReadonlySet<string>, answer
   if (own || !answers) return own;
   const outcomes = pauses.flatMap((pause) => pause.outcomes).filter(isFailure);
   return { approval: undefined, marks: [], told: [], outcomes, malformed: pauses.flatMap((pause) => pause.malformed), turnRefused: false, order: [], awaited: [], deferred: [] };
+}
+
+/** What a no leaves of a pause: the failures from before its question, if there are any. No turn is carried on. */
+export function failuresBefore(pause: Pause): Pause | undefined {
+  const { outcomes = 0, malformed = [] } = pause.beforeQuestion ?? {};
+  return outcomes + malformed.length > 0 ? { ...pause, approval: undefined, outcomes: pause.outcomes.slice(0, outcomes), malformed } : undefined;
 }

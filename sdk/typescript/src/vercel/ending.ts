@@ -8,6 +8,7 @@ export type Steps = readonly object[];
 /**
  * Whether a condition was met by the tool that the model's last message called. Such a one holds for one of its calls alone,
  * and fails for the whole run if the message had called other tools. A limit on steps, tokens, calls or time does not do both.
+ * A call whose arguments are invalid was never made, so it ends nothing.
  */
 export async function endsOnItsTool(stopWhen: StopWhen | undefined, given: Steps): Promise<boolean> {
   const steps = given as StepResult<ToolSet>[];
@@ -15,7 +16,7 @@ export async function endsOnItsTool(stopWhen: StopWhen | undefined, given: Steps
   if (!last) return false;
   const renamed = [...steps.slice(0, -1), withOtherTools(last)];
   for (const isMet of [stopWhen ?? []].flat()) {
-    for (const { toolCallId } of last.toolCalls) {
+    for (const { toolCallId } of last.toolCalls.filter(({ invalid }) => !invalid)) {
       if ((await isMet({ steps: [withOneCall(last, toolCallId)] })) && !(await isMet({ steps: renamed }))) return true;
     }
   }

@@ -2,6 +2,7 @@
 // which run in the async context of that tool call.
 import type { StepResult, Telemetry, ToolSet } from "ai";
 import { currentToolCall } from "../agent/call.js";
+import { isProtected } from "../agent/member.js";
 import { ModelCall } from "../agent/modelcall.js";
 import { Turn } from "../agent/turn.js";
 import { execute } from "./execute.js";
@@ -26,9 +27,11 @@ function endMessage({ callId, finishReason, toolCalls }: Pick<StepResult<ToolSet
   const calls = toolCalls.filter(({ providerExecuted }) => !providerExecuted);
   const isAnswer = ({ toolName, invalid }: AskedCall) => !invalid && !agent.toolbox.tools?.[toolName]?.execute;
   const hasEnded = calls.length === 0 ? finishReason === "stop" : calls.some(isAnswer);
-  if (!hasEnded) agent.outer.unfinishedRuns.add(callId);
+  // A protected mail may have a model draft its text. However that run ends, the mail's own claim says whether it went.
+  const onlyServesTool = agent.outer.member.isProtected && !Object.values(agent.toolbox.tools ?? {}).some(({ execute }) => execute && isProtected(execute));
+  if (!hasEnded && !onlyServesTool) agent.outer.unfinishedRuns.add(callId);
   agent.outer.conversation.closeTurn(agent.turn);
-  const neverRan = agent.turn.members.some(({ isProtected, state }) => isProtected && state !== "ended");
+  const neverRan = agent.turn.members.some((member) => member.isProtected && member.state !== "ended");
   if (neverRan) agent.outer.failed(new Error("a sub-agent's protected call was denied, or had bad arguments"));
   agent.turn = undefined;
 }

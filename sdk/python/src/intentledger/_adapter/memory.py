@@ -35,7 +35,8 @@ async def brief(a: AttemptState, scope: Scope, remembered_view: str = "") -> pb.
 
 def at_pause(a: AttemptState) -> dict[str, Any]:
     """What a run knows besides its calls, for `resume`."""
-    return {"shown": sorted(a.calls.shown), "briefed": sorted(a.calls.briefed), "of_others": sorted(a.calls.of_others)}
+    known = {"shown": a.calls.shown, "briefed": a.calls.briefed, "of_others": a.calls.of_others}
+    return {name: sorted(tokens) for name, tokens in known.items()} | {"dropped": sorted(a.calls.dropped, key=repr)}
 
 
 async def resume(a: AttemptState, scope: Scope, known: Mapping[str, Any], turn: str = "", view: str = "") -> None:
@@ -43,10 +44,10 @@ async def resume(a: AttemptState, scope: Scope, known: Mapping[str, Any], turn: 
 
     The attempt takes on the view of the `turn` at which the run paused, or else the `view` that it had at a crash.
     """
-    a.calls.shown.update(known.get("shown", ()))
-    a.calls.briefed.update(known.get("briefed", ()))
-    a.calls.of_others.update(known.get("of_others", ()))
-    await keep_owed(a, scope, (a.calls.held() - set(known.get("forgotten", ()))) | set(known.get("approved", ())))
+    _recall(a, known)
+    remembered = a.calls.held() - set(known.get("forgotten", ()))
+    a.wishes.recall(remembered)
+    await keep_owed(a, scope, remembered | set(known.get("approved", ())))
     if not turn and view in ("", OLDEST_VIEW):
         await _refuse_if_changed(a, scope)
     with a.flight(scope):
@@ -55,6 +56,20 @@ async def resume(a: AttemptState, scope: Scope, known: Mapping[str, Any], turn: 
         await pauses.carry_on(a, scope, turn)
     if view:
         a.seen = (await a.refresh(scope, view)).view
+
+
+async def answer_for_failures(a: AttemptState, scope: Scope, known: Mapping[str, Any]) -> None:
+    """As `resume`, for a run that carries no turn on and remembers no effect."""
+    _recall(a, known)
+    with a.flight(scope):
+        await _renew_refusals(a, scope)
+
+
+def _recall(a: AttemptState, known: Mapping[str, Any]) -> None:
+    a.calls.shown.update(known.get("shown", ()))
+    a.calls.briefed.update(known.get("briefed", ()))
+    a.calls.of_others.update(known.get("of_others", ()))
+    a.calls.dropped.update(map(tuple, known.get("dropped", ())))
 
 
 async def _refuse_if_changed(a: AttemptState, scope: Scope) -> None:

@@ -53,6 +53,7 @@ def member_of(attempt: BaseAttempt, call: Planned) -> Member:
     member.guarded = call.guarded or has_guard(call.function)
     member.rejected, member.deferred = call.rejected, call.deferred
     member.written = normalized(call.written)
+    member.reuses_id = (call.tool, call.id) in attempt._state.calls.dropped
     if call.answered or call.refused or call.pause:
         member.phase = Phase.ENDED
     # It may not be foreseeable, as when a middleware adds an argument. The turn then waits for it to start.
@@ -74,6 +75,8 @@ def _asks(attempt: BaseAttempt, call: Planned) -> list[Ask]:
 def turn_of(attempt: BaseAttempt, calls: Sequence[Planned], parent: Member | None) -> Turn:
     attempt._state.calls.by_adapter = True
     turn = Turn([member_of(attempt, call) for call in calls], parent)
+    if parent is not None:
+        parent.inner += turn.members
     if parent is not None and any(call.refused for call in calls):
         parent.fail()
     if parent is not None and any(call.pause for call in calls):
@@ -101,6 +104,8 @@ def end(a: AttemptState, member: Member, *, failed: bool = False, pause: BaseExc
     """Marks a tool call as over. A protected one that never came to its claim has failed, whatever it answered."""
     if member.phase is Phase.ENDED:
         return
+    if failed:
+        _drop_answers_within(a, member)
     if pause is not None:
         member.pause = pause
         record_failure(a, member, waiting=True)
@@ -117,6 +122,14 @@ def sub_agent_cut_off(a: AttemptState, parent: Member | None) -> None:
     if parent is not None:
         record_failure(a, parent)
         parent.fail()
+        _drop_answers_within(a, parent)
+
+
+def _drop_answers_within(a: AttemptState, failed: Member) -> None:
+    """A sub-agent that has failed tells nobody what its calls were answered."""
+    for member in failed.inner:
+        a.calls.dropped.add((member.tool, member.id))
+        _drop_answers_within(a, member)
 
 
 class Turns:

@@ -90,6 +90,10 @@ class Member:
     """It has failed because a person said no."""
     pause: BaseException | None = None
     """The exception by which it paused the run. The rest of its turn raises that too, and runs again on the resume."""
+    reuses_id: bool = False
+    """A call whose answer was dropped had the same tool and id, as when each model numbers its calls from 0."""
+    inner: list["Member"] = field(default_factory=list)
+    """The calls of the agents that it runs."""
     name: str = field(init=False)
     """Its id in the ledger."""
     turn: "Turn" = field(init=False)

@@ -10,13 +10,14 @@ from typing import Any
 
 from langchain_core.callbacks import BaseCallbackHandler
 from langchain_core.messages import AIMessage, ToolMessage
-from langgraph.errors import GraphInterrupt
+from langgraph.errors import GraphInterrupt, ParentCommand
 from langgraph.prebuilt import ToolNode, ToolRuntime
 from langgraph.pregel._io import read_channels
 from langgraph.pregel._loop import PregelLoop
 from langgraph.types import Interrupt
 
 from .._adapter.turns import Planned
+from .._current import current_attempt
 from ._memory import current_task, messages_of
 from ._transcript import since_the_user
 from ._turns import identity, planned_calls, tools_of
@@ -112,6 +113,11 @@ _leave = PregelLoop._suppress_interrupt
 
 def _leave_and_note(loop: PregelLoop, kind: Any, error: BaseException | None, traceback: Any) -> bool | None:
     suppressed = _leave(loop, kind, error, traceback)
+    if isinstance(error, ParentCommand) and (attempt := current_attempt()) is not None:
+        # A handoff drops the graph's messages. The next tool node finds those that it has passed on.
+        messages = Exit(loop, read_channels(loop.channels, loop.stream_keys), None).messages()
+        calls = (call for message in messages if isinstance(message, AIMessage) for call in message.tool_calls)
+        attempt._state.calls.dropped.update((call["name"], call["id"]) for call in calls)
     callbacks: Any = loop.config.get("callbacks") or []
     for listener in getattr(callbacks, "handlers", callbacks):
         if isinstance(listener, Exits):

@@ -43,6 +43,9 @@ class _Call:
         self._attempt, self._state, self._call = attempt, attempt._state, call
         self._tools, self._tool = node.tools_by_name, node.tools_by_name.get(call["name"])
         self._told = told(messages_of(runtime.state, node._messages_key)) if self._state.drift.owed else set()
+        if dropped := self._state.calls.dropped:
+            heard = (m for m in messages_of(runtime.state, node._messages_key) if isinstance(m, ToolMessage))
+            dropped.difference_update((message.name, message.tool_call_id) for message in heard)
         self._answers = _answers_in(runtime.config.get("configurable", {}).get("__pregel_scratchpad"))
         self._member = _turns.join(attempt, call, node, runtime)
         self._pause: BaseException | None = None
