@@ -69,6 +69,9 @@ func (x *call) settleState(c *claim, s *wire.Settlement) {
 	pending := x.stillPending(c, finding)
 	answer := answerOf(finding.Receipt, finding.Amount, pending)
 	to, flags := c.settled(s, pending)
+	if finding.Outcome == v1.Outcome_OUTCOME_ABSENT && x.mayStillLand(c) {
+		to, flags = c.state, c.flags
+	}
 	if to == found && c.state == inDoubt && x.awaitsConfirmation(c, pending) {
 		to = inDoubt
 	}
