@@ -21,6 +21,20 @@ An import with no step still holds a loop up, since no `Finish` would ask for it
 The price is that a loop whose retry respells a subject makes that item twice. Its `Finish` is then DRIFT, and the step is listed.
 I first listed only the attempt that had gone past owed effects. The check showed that the next retry, which only repeats, took the step off the list again. So a `Finish` that is DRIFT counts too.
 
+## A respelled item under a model
+
+An adapter keeps, at its end, all that its model was briefed on. So a model that paid "René Roy" for "Rene Roy" finished, with nothing listed ([XM9](bugs/XM9-a-models-loop-pays-a-respelled-payee-twice.md)).
+
+| Option | Result |
+| --- | --- |
+| Have the adapter keep nothing that a loop went past | The `Finish` is DRIFT. But the next retry's model is briefed on both, asks for nothing and finishes. Not built. |
+| Refuse a model's new item until it has kept the old ones | That is `in_loop` switched off for models, and one with no `keep_effect` could never go on. Not built. |
+| At a keep, search the history for a later grant of that kind | Built in 99eb3dce, and taken back. A grant does not say that it was a loop's, so steps with no loop were listed. Each keep also read up to 1 MiB. |
+| List only after a claim with `by_model` | The simulator would need no change. But a graph's plain node may loop over names that a model wrote, and its adapter keeps as blindly. Not built. |
+| **A note at the grant marks what was owed, and a keep lists what is marked** | Chosen. A repeat clears the mark, so a retry that asks for every item lists nothing. It costs one note for each retry and kind, and one bit for each of a step's claims. |
+
+The price is that a model which rightly skips what its briefing shows as done has those items listed. It makes the same requests as one that respells them.
+
 ## Losing no item
 
 An effect makes no other slot good if one of the attempt's calls asked for that effect's own slot. That holds whether or not the loop is stated.

@@ -200,6 +200,7 @@ func (g *agent) claimRequest(o *order) *v1.ClaimRequest {
 	r := g.claimFor(g.attempt, o)
 	r.WorkerTimeMs, r.Strict = g.workerMs(g.clock), g.chance(0.5)
 	r.InLoop = o.slot.subject != "" && g.loops()
+	g.noteIfInLoop(r, o.slot)
 	return r
 }
 

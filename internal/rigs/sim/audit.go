@@ -86,6 +86,8 @@ func (w *world) staysListed(c *v1.Claim, end v1.LooseEnd) bool {
 		return c.State == v1.ClaimState_CLAIM_STATE_COMPENSATED && slices.ContainsFunc(order.trip.rolledBack, func(r rollback) bool {
 			return r.token == c.Token && w.followsEarlierRequest(c, r.reopened)
 		})
+	case v1.LooseEnd_LOOSE_END_LEFT_OUT:
+		return w.loopWentPast(c, order.slot)
 	case v1.LooseEnd_LOOSE_END_UNFOUNDED: // A trip's payments state no needs, so any booking that it may be for lists one by going.
 		return w.keptBeforeBooking(c) || order.slot.kind == "payment" && isSettled(c.State) && slices.ContainsFunc(order.trip.bookings, func(b *booking) bool {
 			gone := w.model.task(c.Task).Claim(b.token)

@@ -15,11 +15,12 @@ const (
 
 // firm is the orchestrator and its agents.
 type firm struct {
-	trips    []*trip
-	orders   map[string]*order // by request
-	renewing []*agent
-	busy     int // desks and agents that have not ended
-	serial   int
+	trips     []*trip
+	orders    map[string]*order // by request
+	loopItems []loopItem
+	renewing  []*agent
+	busy      int // desks and agents that have not ended
+	serial    int
 }
 
 // trip is a task.

@@ -174,6 +174,7 @@ func (g traveller) claimOf(w *wish) *v1.ClaimRequest {
 		Needs: w.needs, CancelOnLoss: w.cancelOnLoss, WaitMs: pick[uint32](g.dice, 0, 300, 1000),
 		Terms: &v1.Terms{Purpose: w.purpose(), Currency: "usd"}, InLoop: g.loops(),
 	}
+	g.noteIfInLoop(r, w.slot)
 	if w.slot.to != 0 {
 		r.Intent.Span = &v1.Span{From: w.slot.from, To: w.slot.to}
 	}

@@ -56,7 +56,11 @@ func (x *call) listLeftOut(s *step) {
 // listIfKeptLate is for an effect that an attempt is about to keep. An adapter does that at its end, for all that its model has left out.
 func (x *call) listIfKeptLate(s *step, c *claim) {
 	e := s.entry(c.at)
-	if e == nil || !e.owed() || e.state != committed || !x.mayLeaveOut(s, c) {
+	if e == nil || !e.owed() {
+		return
+	}
+	if !x.mayLeaveOut(s, c) {
+		x.listIfPassedByLoop(s, e, c)
 		return
 	}
 	isAlike := func(other stepClaim) bool { return other.state == committed && other.kind == e.kind }

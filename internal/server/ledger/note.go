@@ -43,6 +43,9 @@ func (t folder) foldNoted(f *fact) {
 	if n.GivenUp {
 		t.endVacancy(f.claim)
 	}
+	if n.LoopWentPast {
+		t.foldLoopWentPast(f)
+	}
 	if n.Call != nil {
 		t.foldCall(f, n.Call)
 	}

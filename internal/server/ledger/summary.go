@@ -150,7 +150,7 @@ func codeStepClaims(c *codec, claims *[]stepClaim) {
 		history.Number(c, &e.at)
 		c.Word32(&e.kind)
 		e.state.code(c)
-		c.Bool(&e.accounted)
+		codeBits(c, &e.accounted, &e.passed)
 	}
 }
 
