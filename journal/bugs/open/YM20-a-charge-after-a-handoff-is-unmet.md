@@ -1,11 +1,16 @@
 # YM20: a charge after a handoff is Unmet
 
-Status: open. It came with the fix of XM11, and 0.9.0 does not have it.
+Status: fixed. It came with the fix of XM11, and 0.9.0 does not have it.
 
-A LangGraph model charges and hands over in one message, so the charge's answer is dropped. The second agent charges another amount, and is told that it differs. One charge stands, as it should, but the step ends as `Unmet` unless that model keeps the first.
+One of the project's cases showed it. A LangGraph model charges and hands over, so the charge's answer is dropped. The second agent charges another amount, and is told that it differs. One charge stood, as it should, but the step ended as `Unmet`.
+The same went for a handoff of the OpenAI Agents SDK that filters out tool calls, and for a sub-agent that failed after its charge.
 
-**Cause.** A model's second charge for one slot is owed until it keeps the first. The SDK does not know that this model never saw the first.
+**Cause.** A model's second charge for one slot is owed until it keeps the first. The SDK did not know that this model never saw the first. TypeScript has no handoffs, and never keeps for a model what a refusal has shown.
 
-**Tried.** Taking the rule back mends this, but a model that pays Ann and Bob in one slot could then finish without Bob, unlisted (XM11). The adapter should tell the attempt which answers were dropped.
+**Fix.** The adapters note the calls whose answers were lost with their model. An effect that has answered only such calls counts as a retry's inherited one does.
 
-**Test.** `test/cases/python/handoff_beside_call.py`.
+A simpler rule was rejected: to ask whether the first answer is among the model's messages. A summary removes it too, and two sub-agents that pay Ann and Bob in one slot would finish without Bob.
+
+**What is left.** The note survives a pause, and not a crash. A graph that resumes from a checkpoint after its handoff is `Unmet` until its model keeps the charge.
+
+**Test.** `test_handoffs.py`, and the case `handoff_beside_call`.
