@@ -13,7 +13,7 @@ type loopItem struct {
 }
 
 func (g *agent) noteIfInLoop(r *v1.ClaimRequest, s slot) {
-	if r.InLoop {
+	if r.InLoop && g.attempt != nil { // One that goes with a Begin is granted only to a first attempt.
 		g.loopItems = append(g.loopItems, loopItem{g.attempt, s})
 	}
 }
