@@ -170,7 +170,9 @@ def test_a_decline_is_sent_until_it_is_heard(ledger, task, away):
 def test_a_commit_is_sent_until_it_is_heard(ledger, task, away):
     ledger.set_provider(provider := il.Provider(task))
     step, terms = ledger.step(task, "notify", takeover=True, patience=5), dict(provider=provider, request="hello")
+    terms["amount"] = 300
     with pytest.raises(il.Unavailable):
         step.perform(il.Intent("mail"), lambda _: away.set() or "the first", **terms)
     away.clear()
     assert step.perform(il.Intent("mail"), lambda _: "the second", **terms) == "the first"
+    assert [effect.amount for effect in ledger.effects(task)] == [300]
