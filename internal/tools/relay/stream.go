@@ -27,8 +27,10 @@ const (
 	maxMessageBytes = 12 << 20
 	// A worker may have maxHeldBytes of operations and unread results. Each operation counts opBytes more.
 	maxHeldBytes, opBytes = 64 << 20, 1 << 10
-	readWithin            = 10 * time.Second
-	keepAliveEvery        = 70 * time.Millisecond
+	// A small request can have a large result. One of over smallResultBytes is dropped once the worker has maxUnreadBytes to read.
+	maxUnreadBytes, smallResultBytes = maxHeldBytes / 2, opBytes
+	readWithin                       = 10 * time.Second
+	keepAliveEvery                   = 70 * time.Millisecond
 	// In a crowd, a stream that is owed only slow results is told to expect silence for so long.
 	quietFor = time.Second
 	// maxIdleBytes bounds the buffers that a stream keeps between messages.
@@ -39,6 +41,7 @@ var (
 	errStopping = connect.NewError(connect.CodeUnavailable, "the relay is stopping; a write may or may not have landed")
 	errOtherEra = connect.NewError(connect.CodeUnavailable, "the ledger has been recovered or has moved, so fetch the routes again; a write may or may not have landed")
 	errNoRoom   = &v1.Error{Code: uint32(connect.CodeResourceExhausted), Message: "the relay holds too much for this worker", Refusal: &v1.Refusal{RetryAfterMs: 100}}
+	errDropped  = &v1.Error{Code: uint32(connect.CodeUnavailable), Message: "the result was dropped, though a write may have landed: this worker has too much to read from the relay"}
 	errIDInUse  = &v1.Error{Code: uint32(connect.CodeInvalidArgument), Message: "id: an outstanding operation of this stream has it"}
 )
 
@@ -191,6 +194,9 @@ func (s *stream) answer(o *operation, res *v1.Result) {
 	defer s.mu.Unlock()
 	s.held -= o.bytes
 	delete(s.outstanding, o.id)
+	if s.outbox.unread() > maxUnreadBytes && !o.renews && res.SizeVT() > smallResultBytes {
+		res = &v1.Result{Id: o.id, Response: &v1.Result_Error{Error: errDropped}}
+	}
 	s.outbox.put(&v1.ExchangeResponse{Results: []*v1.Result{res}, QuietMs: s.expectQuiet()})
 }
 
