@@ -56,19 +56,19 @@ groups:
           summary: 'A claim at {{ or $labels.provider "an unnamed provider" }} has waited for {{ $value | humanizeDuration }}.'
           action: The console's review queue, or intentledger claims --min-age 10m, says why.
 
+      # Each partition counts failed calls for itself. They add up to half the partitions' number once a quarter of the calls fail.
       - alert: IntentledgerProviderDown
-        expr: max by (ledger_namespace, provider) (max_over_time(intentledger_provider_outage_seconds[1m])) > 30
+        expr: >
+          max by (ledger_namespace, provider) (max_over_time(intentledger_provider_outage_seconds[1m])) > 30
+          or sum by (ledger_namespace, provider) (intentledger_provider_failed_calls{provider!=""} and intentledger_provider_failed_calls offset 1m > 0)
+          > scalar(10 + max(intentledger_partitions) / 2)
         labels: { severity: page }
         annotations:
-          summary: 'Calls to {{ or $labels.provider "an unnamed provider" }} have been failing, so its new claims have had to wait for {{ $value | humanizeDuration }}.'
+          summary: 'Calls to {{ or $labels.provider "an unnamed provider" }} have been failing.'
           action: Restore the provider, or your tools' access to it, and keep its workers running. The backlog then drains by itself. See docs/providers.md.
 
-      # The providers that the scraper cannot name share a series, in which one's batches would hide another's chores.
       - alert: IntentledgerChoresUnclaimed
-        expr: >
-          sum by (ledger_namespace, provider) (intentledger_provider_chores_queued) > 0
-          and sum by (ledger_namespace, provider) (max_over_time(intentledger_provider_batches_out[2m])) == 0
-          or sum by (ledger_namespace, provider) (intentledger_provider_chores_unattended{provider=""}) > 0
+        expr: sum by (ledger_namespace, provider) (intentledger_provider_chores_unattended) > 0
         for: 3m
         labels: { severity: page }
         annotations:

@@ -14,6 +14,7 @@ tests:
       - { series: 'intentledger_provider_oldest_claim_seconds{provider="p"}', values: 2x30 60+60x30 }
       - { series: 'intentledger_provider_chores_queued{provider="p"}', values: 5x60 }
       - { series: 'intentledger_provider_batches_out{provider="p"}', values: 1x30 0x30 }
+      - { series: 'intentledger_provider_chores_unattended{provider="p"}', values: 0x31 5x29 }
       - { series: 'intentledger_operations_total{method="Begin", outcome="ok"}', values: 0+100x60 }
       - { series: intentledger_lease_expiries_total, values: 0+1x30 40+10x30 }
       - { series: intentledger_replicas_waiting, values: 0x30 2x30 }
@@ -125,6 +126,28 @@ tests:
     promql_expr_test:
       - { expr: *firing, eval_time: 9m }
       - { expr: *firing, eval_time: 14m, exp_samples: [{ labels: '{alertname="IntentledgerChoresUnclaimed"}', value: 1 }] }
+
+  - name: a worker's batches are out too briefly for a scrape
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'intentledger_provider_chores_queued{instance="a", provider="p"}', values: 200x20 }
+      - { series: 'intentledger_provider_batches_out{instance="a", provider="p"}', values: 0x20 }
+      - { series: 'intentledger_provider_chores_unattended{instance="a", provider="p"}', values: 0x20 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 14m }
+
+  - name: a provider fails too few calls in each partition for an outage
+    interval: 1m
+    input_series:
+      - *up
+      - { series: 'intentledger_partitions{instance="a"}', values: 48x20 }
+      - { series: 'intentledger_partitions_led{instance="a"}', values: 48x20 }
+      - { series: 'intentledger_provider_failed_calls{instance="a", provider="p"}', values: 0x4 5x4 20x10 }
+      - { series: 'intentledger_provider_failed_calls{instance="b", provider="p"}', values: 0x4 5x4 20x10 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 8m }
+      - { expr: *firing, eval_time: 12m, exp_samples: [{ labels: '{alertname="IntentledgerProviderDown"}', value: 1 }] }
 
   - name: damage is found before the first scrape
     interval: 1m

@@ -166,6 +166,18 @@ func (t *Tracker) Outages(now time.Duration) iter.Seq2[Provider, time.Duration] 
 	}
 }
 
+// FailedCalls yields how many more of each provider's calls have lately failed than not, as long as so many are in doubt.
+// A partition needs 128 for an outage, but their sum over all partitions shows a small service's too.
+func (t *Tracker) FailedCalls() iter.Seq2[Provider, int] {
+	return func(yield func(Provider, int) bool) {
+		for _, l := range t.linkOrder {
+			if failed := min(l.failed, l.checks.Len()); failed > 0 && !yield(l.provider, failed) {
+				return
+			}
+		}
+	}
+}
+
 // HandOverOutages describes them for a successor, which would otherwise grant every claim that has waited for it.
 func (t *Tracker) HandOverOutages(now time.Duration) (all []*wire.Outage) {
 	for p, lasted := range t.Outages(now) {

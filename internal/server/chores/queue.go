@@ -123,6 +123,14 @@ func (q *Queue) Status() (queued, batchesOut, limit int) {
 	return q.queued() + q.heldBack.Len(), len(q.batches), limit
 }
 
+// A worker has a batch out for only a millisecond if its provider fails at once, so it counts for this long after it took one.
+const attendsFor = time.Minute
+
+// Attended reports whether a worker has a batch, or has lately taken one.
+func (q *Queue) Attended(now time.Duration) bool {
+	return len(q.batches) > 0 || q.serial > 0 && now < q.pacer.startedAt+attendsFor
+}
+
 // HasChores reports whether any wait here for a worker.
 func (q *Queue) HasChores() bool { return q.queued()+q.heldBack.Len() > 0 }
 

@@ -126,8 +126,9 @@ func (s *scrape) collectWaiting(out chan<- prometheus.Metric) {
 		level("claims_waiting", "The provider's waiting claims, at the leaders here.", float64(b.Claims))
 		level("oldest_claim_seconds", "How long the oldest of the provider's waiting claims has been in its state.", b.Oldest.Seconds())
 		level("outage_seconds", "How long the provider's new claims have had to wait, because its calls were failing.", b.Outage.Seconds())
+		level("failed_calls", "How many more of the provider's calls have lately failed than not, and are still in doubt.", float64(b.FailedCalls))
 		level("chores_queued", "Chores that are due, if the provider's queue is here.", float64(b.Chores))
-		level("chores_unattended", "Those chores, while no worker holds a batch of their provider's.", float64(b.Unattended))
+		level("chores_unattended", "Those chores, while no worker holds a batch of their provider's, or has taken one in the last minute.", float64(b.Unattended))
 		level("batches_out", "Batches of chores that workers hold.", float64(b.BatchesOut))
 		level("batches_limit", "Most batches out at once, at present.", float64(b.Limit))
 	}

@@ -40,10 +40,13 @@ func (p *Partition) AddVitals(v *tally.Vitals) {
 	for provider, lasted := range l.tracker.Outages(p.host.Now()) {
 		v.Providers[provider] = v.Providers[provider].Plus(tally.Backlog{Outage: lasted})
 	}
+	for provider, failed := range l.tracker.FailedCalls() {
+		v.Providers[provider] = v.Providers[provider].Plus(tally.Backlog{FailedCalls: failed})
+	}
 	for _, provider := range l.providers {
 		var b tally.Backlog
 		b.Chores, b.BatchesOut, b.Limit = l.queues[provider].Status()
-		if b.BatchesOut == 0 {
+		if !l.queues[provider].Attended(p.host.Now()) {
 			b.Unattended = b.Chores
 		}
 		v.Providers[provider] = v.Providers[provider].Plus(b)

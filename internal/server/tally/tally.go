@@ -81,7 +81,8 @@ type Backlog struct {
 	Claims                    int
 	Oldest                    time.Duration
 	Chores, BatchesOut, Limit int
-	Unattended                int // The chores of providers that have no batch out.
+	Unattended                int // The chores of providers whose workers have taken no batch lately.
+	FailedCalls               int // See chores.Tracker.FailedCalls.
 	// Outage is how long new claims have had to wait. It is 0 if they need not.
 	Outage time.Duration
 }
@@ -91,7 +92,7 @@ func (b Backlog) Plus(o Backlog) Backlog {
 	return Backlog{
 		Claims: b.Claims + o.Claims, Oldest: max(b.Oldest, o.Oldest),
 		Chores: b.Chores + o.Chores, BatchesOut: b.BatchesOut + o.BatchesOut, Limit: b.Limit + o.Limit,
-		Unattended: b.Unattended + o.Unattended, Outage: max(b.Outage, o.Outage),
+		Unattended: b.Unattended + o.Unattended, FailedCalls: b.FailedCalls + o.FailedCalls, Outage: max(b.Outage, o.Outage),
 	}
 }
 

@@ -1,9 +1,9 @@
 """IntentledgerProviderDown stays silent although 1,000 calls in a row have failed, and all are in doubt.
 
-Its only input is provider_outage_seconds, and an outage needs 128 claims in doubt in one partition. With the manual's
+Its only input was provider_outage_seconds, and an outage needs 128 claims in doubt in one partition. With the manual's
 48 partitions that is about 5,000 to 6,000 claims, which a small service never has.
 
-Right: provider_outage_seconds rises above 0, or the rule looks at something else too.
+Right: provider_outage_seconds rises above 0, or provider_failed_calls is past the rule's limit, and still is a minute later.
 With --control the cluster has one partition."""
 
 import re
@@ -21,10 +21,11 @@ from rig import CONTROL, main, need
 def scenario(r):
     rule = re.search(r"alert: IntentledgerProviderDown(.*?)labels:", Path("deploy/alerts.yml").read_text(), re.S)[1]
     need(
-        set(re.findall(r"intentledger_\w+", rule)) == {"intentledger_provider_outage_seconds"},
+        "intentledger_provider_failed_calls" in rule and "> scalar(10 + max(intentledger_partitions) / 2)" in rule,
         "the rule has changed, so try it with Prometheus",
     )
-    r.cluster(partitions=1 if CONTROL else 48)
+    partitions = 1 if CONTROL else 48
+    r.cluster(partitions=partitions)
     outage = 0
     with ThreadPoolExecutor() as pool:
         calls = pool.submit(fail_calls, r, 1000)
@@ -32,9 +33,12 @@ def scenario(r):
             outage = max(outage, r.metric("provider_outage_seconds", "books"))
             time.sleep(0.5)
     doubts = r.metric("claims_waiting", "in_doubt")
-    print(f"{doubts} claims in doubt, and an outage of {outage} s")
+    failed = r.metric("provider_failed_calls", "books")
+    time.sleep(60)
+    failed = min(failed, r.metric("provider_failed_calls", "books"))
+    print(f"{doubts} claims in doubt, {failed} failed calls, and an outage of {outage} s")
     need(doubts >= 128, "too few calls failed")
-    return outage == 0
+    return outage == 0 and failed <= 10 + partitions / 2
 
 
 main(scenario)
