@@ -181,7 +181,8 @@ func (t *taskState) claimAsOf(at offset) *claim {
 }
 
 // archivedHolders appends the archive's claims that overlap s and are not resident, from an
-// entry to the end of its bucket, until there are limit.
+// entry to the end of its bucket, until there are limit. The resident ones that it passes count too, since its caller has them
+// already. Otherwise it would pass all 200,000 of a task whose effects are all listed.
 func (t *taskState) archivedHolders(holders []*claim, s *slot, first slotEntry, limit int, passes func(offset) bool) []*claim {
 	if t.archive == nil || s.from >= t.archive.horizon[first.bucket%spanClasses] || !t.mayHave(taskstore.MarkOf(first.bucket)) {
 		return holders
@@ -203,8 +204,12 @@ func (t *taskState) archivedHolders(holders []*claim, s *slot, first slotEntry, 
 			return true
 		})
 		for _, at := range hits {
-			if c := t.claimAt(at); c.step == nil && c.overlaps(s) {
+			switch c := t.claimAt(at); {
+			case !c.overlaps(s):
+			case c.step == nil:
 				holders = append(holders, c)
+			case c.holdsSlot():
+				limit--
 			}
 		}
 	}

@@ -26,6 +26,9 @@ func (t *taskState) dueAtMs() int64 {
 	return t.due.Deadline.AtMs
 }
 
+// followsDeadline reports whether each change to the task is held against its deadline.
+func (t *taskState) followsDeadline() bool { return t.due.GetPassed() || t.due.GetMissed() }
+
 func (t *taskState) missesDeadline() bool { return t.due.GetMissed() && t.closure == nil }
 
 // sameDeadline reports whether a SetTask's deadline asks for nothing else than a stored one. Either may be nil.
@@ -103,15 +106,12 @@ func (x *call) noteDue(missed, spared bool, effectsLeft uint64) {
 func (x *call) passDeadline(seen *wire.SeenTime) {
 	at := x.dueAtMs()
 	if at != 0 && x.unixMs >= at && !x.env.Held && (seen == nil || seen.NowMs >= at && clock.PassedMs(seen, x.due.SetAtMs) >= at-x.due.SetAtMs) {
+		if !x.searchCoverage(onePiece) {
+			x.unfinished = true
+			return
+		}
 		x.noteDue(false, x.due.Deadline.Otherwise != v1.Overdue_OVERDUE_CANCEL, 0)
 	}
-}
-
-// overdue returns what the task lacks of what its deadline requires.
-func (t rulebook) overdue() []*v1.Intent {
-	lack := shortfall{rulebook: t, onlyFinal: true}
-	lack.addUncovered(t.due.Deadline.Requires)
-	return lack.missing
 }
 
 // deadlineNeedsUpkeep reports whether claims are left to list as overdue, or to take off the list.

@@ -49,7 +49,7 @@ func (t rulebook) lostEffects(s *step) (lost []*claim) {
 			lost = append(lost, c)
 		}
 	}
-	for _, at := range s.linked(linkRelies) {
+	for _, at := range t.mayBeUndone(s) {
 		if add(t.undoerOf(s, t.claimAt(at))); len(lost) == limits.MaxRefusalClaims {
 			return lost
 		}

@@ -196,6 +196,8 @@ func (p *Partition) Read(q *call.Request) {
 		})
 	case op.GetRenew() != nil:
 		q.Answer(renewed(p.lead.renew(q.Command, op.GetRenew())))
+	case !p.tasks.Get(q.Task).Task.SearchAhead(op):
+		p.replica.Read(q) // The next piece follows a round of others' work.
 	default:
 		p.answerRead(q, &wire.Reply{Result: p.lead.readTask(q.Task, op)})
 	}
