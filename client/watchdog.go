@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
 	"time"
@@ -34,7 +35,7 @@ func uptime() int64 { return int64(time.Since(processStart)) }
 //
 // A look adds no more to a link's silence than the watchdog meant to sleep, so a pause of this
 // process, however long, counts as one sleep. Each look also goes to the back of the run queue,
-// where the goroutines that read the network wait, so on a saturated CPU it slows as they do.
+// where the goroutines that read the network wait, so on a saturated CPU it slows as they do. See also awaitReaders.
 func (c *cluster) watch() {
 	timer, unary := time.NewTimer(heartbeat), c.dialer.transport != Stream
 	defer timer.Stop()
@@ -113,14 +114,17 @@ func (l *link) code(size int, work func()) {
 // judge reports whether the link needs watching closely. Time with nothing owed neither counts nor
 // clears the count, so a dead node is noticed even if every caller gives up sooner than the limit.
 func (l *link) judge(slept time.Duration) (inDoubt bool) {
-	c, owes, aside := l.node.cluster, l.owed.Load() > 0, l.aside.Load()
+	c, owes, aside, before := l.node.cluster, l.owed.Load() > 0, l.aside.Load(), l.silent
 	if (owes || aside) && l.coding.Load() == 0 {
 		l.silent += slept
 	}
-	l.silent = max(0, min(l.silent, time.Duration(uptime()-max(l.silentFrom.Load(), l.excusedUntil.Load()))))
 	limit, reported := c.allow(c.dialer.silence), l.reported.Load()
 	if reported && len(c.linksInUse()) > 1 {
 		limit /= reportedShare
+	}
+	if l.boundSilence(); !aside && (before < heartbeat && l.silent >= heartbeat || before < limit && l.silent >= limit) {
+		awaitReaders()
+		l.boundSilence()
 	}
 	switch {
 	case aside && l.silent >= limit+asideFor:
@@ -140,6 +144,32 @@ func (l *link) judge(slept time.Duration) (inDoubt bool) {
 		return reported || l.passedCalls.Load() > 0
 	}
 	return false
+}
+
+// boundSilence forgets the silence from before the last sign of life.
+func (l *link) boundSilence() {
+	l.silent = max(0, min(l.silent, time.Duration(uptime()-max(l.silentFrom.Load(), l.excusedUntil.Load()))))
+}
+
+// awaitReaders returns once the bytes that have already reached this process have been read, by sending one more through
+// a pipe. Go looks at only 128 sockets in 10 ms while all its cores are busy, so with 6,000 an answer may lie unread for
+// half a second. To leave a sound node over that, and resend all that waits there, would keep the cores busy for good.
+func awaitReaders() {
+	r, w, err := os.Pipe()
+	if err != nil {
+		return
+	}
+	defer r.Close()
+	defer w.Close()
+	raw, _ := r.SyscallConn() // It fails only for a nil file.
+	written := false
+	_ = raw.Read(func(uintptr) (done bool) {
+		if done, written = written, true; !done {
+			_, err = w.Write([]byte{0})
+		}
+		return done || err != nil
+	})
+	runtime.Gosched()
 }
 
 func (l *link) inUse() bool { return l.ctx.Err() == nil && !l.aside.Load() }
