@@ -58,3 +58,22 @@ func TestPatienceIsSpentOnceOnAClaim(t *testing.T) {
 	wantErr(t, a.Finish(t.Context(), nil), client.ErrParked)
 	equal(t, "milliseconds that later requests were to wait", waitedAgain.Load(), 0)
 }
+
+func TestACallerThatAsksInALoopWaitsAtTheLedger(t *testing.T) {
+	var lastWaitMs atomic.Uint32
+	refusal := &v1.Refusal{Reason: v1.Reason_REASON_UNRESOLVED, Claims: []*v1.Claim{{Token: "LOST", State: v1.ClaimState_CLAIM_STATE_IN_DOUBT, NoCheck: true}}}
+	nodes := fakeCluster(t, func(_ int, _ context.Context, op *v1.Op) *v1.Result {
+		if op.GetResolve() == nil {
+			return granting(op)
+		}
+		lastWaitMs.Store(op.GetResolve().WaitMs)
+		return failure(connect.CodeFailedPrecondition, refusal)
+	}, "a")
+	a, err := connectTo(t, client.Options{Addrs: addrsOf(nodes)}).Begin(t.Context(), client.Step{Task: "trip", Name: "hotel"})
+	must(t, err)
+	for _, want := range []uint32{10_000, 0, 0, 0, 0, 10_000, 10_000} {
+		_, err = a.Keep(t.Context(), "LOST")
+		wantErr(t, err, client.ErrParked)
+		equal(t, "milliseconds that it asks to wait", lastWaitMs.Load(), want)
+	}
+}

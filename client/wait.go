@@ -15,7 +15,8 @@ const (
 	maxSlice = 30 * time.Second
 	// minRound keeps a refusal that the ledger does not park from being repeated in a tight loop.
 	minRound = 50 * time.Millisecond
-	// A caller that has been told of a parked claim more often than this asks in a loop, so its looks last ever longer.
+	// A caller that has been told of a parked claim more often than this asks in a loop, so its further looks last a whole slice.
+	// In a provider's outage, thousands of attempts come to that point within seconds.
 	quickLooks = 4
 	// answerTime is kept back from a context's deadline, so that the caller gets the
 	// refusal, with its claims, rather than a timeout.
@@ -36,8 +37,7 @@ type wait struct {
 	patient bool          // limit is the whole Patience, not what the context leaves.
 	round   time.Duration // When the last slice began.
 
-	lookFirst bool          // The next request is to wait only
-	looksFor  time.Duration // for this long.
+	lookFirst bool // The next request is not to wait.
 }
 
 func newWait(ctx context.Context, s *Step) wait {
@@ -59,7 +59,7 @@ func (w *wait) next() uint32 {
 	w.round = time.Since(w.start)
 	if w.lookFirst {
 		w.lookFirst = false
-		return millis(min(w.looksFor, w.slice))
+		return 0
 	}
 	return millis(min(w.slice, w.limit-w.round))
 }
@@ -85,10 +85,7 @@ func (a *Attempt) newWait(ctx context.Context) wait {
 	w := newWait(ctx, &a.step)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	w.lookFirst = len(a.tokens.parked) > 0
-	if loops := a.tokens.timesParked - quickLooks; loops > 0 {
-		w.looksFor = minRound << min(loops, 10)
-	}
+	w.lookFirst = len(a.tokens.parked) > 0 && a.tokens.timesParked <= quickLooks
 	return w
 }
 
