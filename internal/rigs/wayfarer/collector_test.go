@@ -23,3 +23,13 @@ func TestTheGeneratorDoesNotCollectIfTheWholeRunFitsItsRoom(t *testing.T) {
 		t.Errorf("it collects at %v, and has room for %d bytes", c.planned, c.room)
 	}
 }
+
+func TestTheGeneratorTakesMoreRoomOnlyAfterALongCollection(t *testing.T) {
+	c := &collector{room: mostRoom, limit: mostRoom, share: 3 * mostRoom}
+	if c.grow(300*time.Millisecond, 1<<30); c.room != mostRoom {
+		t.Errorf("after a short one it takes %d GiB", c.room>>30)
+	}
+	if c.grow(2*time.Second, 1<<30); c.room != c.share {
+		t.Errorf("after a long one it takes %d GiB", c.room>>30)
+	}
+}
