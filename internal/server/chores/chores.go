@@ -37,6 +37,8 @@ type Source interface {
 	HasReadEnough() bool
 	// Cancels says whether a provider's workers have a cancel function, if any has polled.
 	Cancels(p Provider) wire.Cancels
+	// Partitions counts the cluster's.
+	Partitions() int
 	UnixMs() int64
 }
 

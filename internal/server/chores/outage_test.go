@@ -15,10 +15,11 @@ var airline = chores.Provider{Name: "air"}
 // callers drives one Tracker. No check ever answers.
 type callers struct {
 	chores.Source
-	tracker *chores.Tracker
-	now     time.Duration
-	calls   int
-	ends    map[time.Duration][]ledger.ClaimView
+	settings *v1.SetProviderRequest
+	tracker  *chores.Tracker
+	now      time.Duration
+	calls    int
+	ends     map[time.Duration][]ledger.ClaimView
 }
 
 func newCallers() *callers {
@@ -27,9 +28,11 @@ func newCallers() *callers {
 	return c
 }
 
-func (*callers) Settings(chores.Provider) *v1.SetProviderRequest { return nil }
+func (c *callers) Settings(chores.Provider) *v1.SetProviderRequest { return c.settings }
 
 func (*callers) HasReadEnough() bool { return false }
+
+func (*callers) Partitions() int { return 4 }
 
 func (*callers) Moving(ledger.Key, string) bool { return true }
 

@@ -2,6 +2,7 @@ package chores_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -71,5 +72,55 @@ func TestOneWideStepIsNoPile(t *testing.T) {
 	}
 	if c.tracker.WeighPiles(time.Minute, 0, 1); c.inOutage() {
 		t.Error("its provider is paused")
+	}
+}
+
+// seated makes a call in every millisecond at a provider that has 400 seats for this partition, and takes a second for each.
+func seated(capacity uint32) (granted int, longest time.Duration) {
+	c := newCallers()
+	c.settings = &v1.SetProviderRequest{Capacity: capacity}
+	var startsAt time.Duration
+	c.run(time.Minute, func() {
+		c.tracker.WeighPiles(c.now, 1<<40, 0)
+		next := max(startsAt+time.Second/400, c.now)
+		if lasts := next + time.Second - c.now; c.call(lasts, committed, false).Ms == 0 {
+			startsAt, longest = next, max(longest, lasts)
+		}
+	})
+	return c.calls, longest
+}
+
+func TestAProviderPastItsCapacityIsKeptBusyAndItsQueueStopsGrowing(t *testing.T) {
+	if granted, longest := seated(4 * 400); granted < 60*400 || longest > 20*time.Second {
+		t.Errorf("%d calls were granted, where it can serve 24,000, and one took %v", granted, longest)
+	}
+	if granted, _ := seated(0); granted != 60_000 {
+		t.Errorf("with no stated capacity, %d of 60,000 calls were granted", granted)
+	}
+}
+
+func TestSlowCallsWithinTheCapacityGoOn(t *testing.T) {
+	c := newCallers()
+	c.settings = &v1.SetProviderRequest{Capacity: 4 * 40_000}
+	if granted, _ := c.offer(time.Minute, 40*time.Second, 1<<40); granted != 60_000 {
+		t.Errorf("%d of 60,000 calls were granted", granted)
+	}
+}
+
+func TestOneProvidersPileShieldsNoOther(t *testing.T) {
+	c, rail := newCallers(), chores.Provider{Name: "rail"}
+	for _, pile := range []struct {
+		provider string
+		calls    int
+	}{{airline.Name, 3000}, {rail.Name, 1000}} {
+		for i := range pile.calls {
+			view := ledger.ClaimView{Token: fmt.Sprint(pile.provider, i), Provider: pile.provider, State: v1.ClaimState_CLAIM_STATE_CLAIMED}
+			c.move(view)
+		}
+		c.now += time.Minute
+		c.tracker.WeighPiles(c.now, 0, 4000)
+	}
+	if outages := maps.Collect(c.tracker.Outages(c.now)); len(outages) != 2 {
+		t.Errorf("with no memory to spare, only these are paused: %v", outages)
 	}
 }

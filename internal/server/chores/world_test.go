@@ -114,6 +114,8 @@ func (w *world) Watched(task ledger.Key, token string) bool {
 
 func (w *world) HasReadEnough() bool { return false }
 
+func (w *world) Partitions() int { return 1 }
+
 func (w *world) Moving(ledger.Key, string) bool { return false }
 
 func (w *world) Cancels(chores.Provider) wire.Cancels { return wire.Cancels_CANCELS_YES }

@@ -15,6 +15,9 @@ func (p *Partition) pause(namespace, provider string) ledger.Pause {
 	return p.lead.tracker.Pause(p.host.Now(), chores.Provider{Namespace: namespace, Name: provider})
 }
 
+// Partitions implements chores.Source.
+func (l *leadership) Partitions() int { return len(l.host.Routes()) }
+
 // notePause puts a claim that was refused for its provider's outage on the waitlist, and returns when its turn
 // comes. It returns never for any other verdict.
 func (l *leadership) notePause(v *verdict, now time.Duration) time.Duration {
