@@ -36,7 +36,7 @@ func (l *longSearches) weight() (bytes int) {
 type ration int
 
 const (
-	// A claim may have to be read from the store. claimsPerPiece of them take about 5 ms.
+	// A claim may have to be read from the store. claimsPerPiece of them take 5 to 20 ms.
 	claimCost, claimsPerPiece        = 16, 512
 	onePiece, noRation        ration = claimCost * claimsPerPiece, math.MaxInt
 )
