@@ -66,6 +66,7 @@ type Table struct {
 	owner Owner
 
 	leases    pages
+	names     stepNames
 	live      int
 	more      map[Attempt]leaseID // those that are not the one in their task's entry
 	wheel     [wheelSlots][]leaseID
@@ -125,6 +126,7 @@ func (t *Table) Warm(e *tasks.Entry) byte { return ledger.Touch(t.inEntry(e)) }
 
 // Start gives an attempt its lease.
 func (t *Table) Start(a Attempt, length time.Duration) {
+	a.Step = t.names.keep(a.Step)
 	granted := lease{Attempt: a, length: length, startedS: uint32(t.clock.Now() / time.Second)}
 	t.extend(&granted)
 	isFirst := t.inEntry(a.Task) == nil
