@@ -131,7 +131,6 @@ func (t *Task) Rest() {
 	}
 	t.env.awake.keepSpare(t.folded)
 	t.folded = nil
-	t.history.JoinAsItGrows()
 }
 
 // maxSpare covers the tasks that come to rest together, as those of one entry do. Beyond leastSpare, there is at

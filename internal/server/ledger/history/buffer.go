@@ -44,7 +44,6 @@ type Buffer struct {
 	resident   int
 	end, saved Offset
 	gaps       bool
-	joins      bool     // See JoinAsItGrows.
 	room       [4]Block // Where the list of blocks starts out.
 }
 
@@ -78,11 +77,7 @@ func (h *Buffer) Append(head, payload []byte, mostBlockBytes int) {
 	size := len(head) + len(payload)
 	if n := len(h.blocks) - 1; n < 0 || h.blocks[n].End() != h.end || cap(h.blocks[n].Data)-len(h.blocks[n].Data) < size {
 		room := min(max(int(h.end/4), LeastBlockBytes), mostBlockBytes)
-		if room = max(size, room); h.joins && h.Whole() && int(h.end)+room <= min(mostJoinedBytes, mostBlockBytes) {
-			h.join(room)
-		} else {
-			h.add(make([]byte, 0, room))
-		}
+		h.add(make([]byte, 0, max(size, room)))
 	}
 	b := &h.blocks[len(h.blocks)-1]
 	b.Data = append(append(b.Data, head...), payload...)
@@ -99,21 +94,6 @@ func (h *Buffer) Truncate(at Offset) {
 		}
 		h.resident += cap(b.Data)
 	}
-}
-
-// JoinAsItGrows has a short history copied to one larger block whenever it needs more room. That makes more garbage
-// than another block would, and less for the collector to mark. So it is for histories that stay in memory for long.
-func (h *Buffer) JoinAsItGrows() { h.joins = true }
-
-const mostJoinedBytes = 8 << 10
-
-func (h *Buffer) join(room int) {
-	whole := slices.Grow([]byte(nil), int(h.end)+room)
-	for _, b := range h.blocks {
-		whole = append(whole, b.Data...)
-	}
-	h.room = [len(h.room)]Block{{Data: whole}}
-	h.blocks, h.resident = h.room[:1], cap(whole)
 }
 
 // Last returns the last n bytes of the latest Append, or nil for none.

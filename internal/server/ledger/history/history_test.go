@@ -145,30 +145,3 @@ func TestAChunkIsKeptOnlyForItsOwner(t *testing.T) {
 		t.Error("a missing chunk is not corruption")
 	}
 }
-
-func TestAJoinedHistoryIsOneBlockAndSavesEachFactOnce(t *testing.T) {
-	const mostBlockBytes = 16 << 10
-	var h history.Buffer
-	var written, saved []byte
-	var shared [][]byte
-	for i := range 40 {
-		if i == 8 { // It has two blocks by now.
-			h.JoinAsItGrows()
-		}
-		fact := bytes.Repeat([]byte{byte(i)}, 300)
-		h.Append(fact, nil, mostBlockBytes)
-		written, shared = append(written, fact...), append(shared, h.Last(len(fact)))
-		for i%3 == 0 && h.Saved() < h.End() {
-			saved = append(saved, bytes.Join(h.NextChunk(nil, mostBlockBytes), nil)...)
-		}
-		if first, _ := h.BlockAt(0); i == 16 && first.End() != h.End() {
-			t.Errorf("the first block has %d of %d bytes", first.End(), h.End())
-		}
-	}
-	if !bytes.Equal(saved, written) || !bytes.Equal(bytes.Join(shared, nil), written) {
-		t.Error("the facts that were saved, or those that were shared, differ from those that were written")
-	}
-	if first, _ := h.BlockAt(0); first.End() == h.End() {
-		t.Error("a long history is still copied as it grows")
-	}
-}
