@@ -16,7 +16,7 @@ const (
 	outsideBytes = 48 * mib
 
 	// A node's rate grows with its cores, and so must the room that saves it work. These are for each core.
-	idleTasksPerCore, roomyHeapPerCore = 24 * mib, 544 * mib
+	idleTasksPerCore, roomyHeapPerCore = 24 * mib, 640 * mib
 	largestHeapPerCore                 = 2048 * mib
 	// The room was measured for these counts of cores, and no others.
 	fewestCores, mostCores = 2, 8

@@ -12,9 +12,9 @@ const (
 	// Requests wait longer during a collection, which takes over 100 ms on a busy node. So more
 	// garbage is allowed, to space collections collectEvery apart, up to the budget's RoomyHeap.
 	collectEvery = 30 * time.Second
-	// A mark takes the longer the more is live. So a heap may also grow to this many times what is live, and up to
-	// the budget's LargestHeap, to space collections twice as far. See journal/smaller-heap.md.
-	heapPerLiveByte = 3.5
+	// A mark takes the longer the more is live. So a heap may grow to heapPerLiveByte times that, to space collections twice as far.
+	// Beyond RoomyHeap it grows to largeHeapPerLiveByte times, up to the budget's LargestHeap. See journal/smaller-heap.md.
+	heapPerLiveByte, largeHeapPerLiveByte = 14, 3.5
 	// The rate of garbage is measured over this long.
 	measureFor = time.Second
 )
@@ -63,7 +63,8 @@ func (p *pacer) pace(h heap) {
 // room is the garbage that may gather, within a size of the heap.
 func (p *pacer) room(live float64, heapBytes int64) float64 {
 	usual := allowedGarbage(live, p.wanted, float64(min(p.roomyHeap, heapBytes)))
-	return max(usual, min(2*p.wanted, min(heapPerLiveByte*live, float64(min(p.largestHeap, heapBytes)))-live))
+	byLive := min(heapPerLiveByte*live, max(float64(p.roomyHeap), largeHeapPerLiveByte*live))
+	return max(usual, min(2*p.wanted, min(byLive, float64(min(p.largestHeap, heapBytes)))-live))
 }
 
 // measure counts a part of measureFor as the whole, so that a surge shows at the next look.

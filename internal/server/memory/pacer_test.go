@@ -32,6 +32,8 @@ func TestOnlyAHeapThatGrowsBrisklyIsGivenARunway(t *testing.T) {
 func TestOnlyAHeapWithMuchLiveOutgrowsTheRoomyOne(t *testing.T) {
 	for _, c := range []struct{ liveMiB, mibPerS, touchedMiB, heapMiB int64 }{
 		{liveMiB: 50, mibPerS: 300, touchedMiB: 4096, heapMiB: 1088},
+		{liveMiB: 50, mibPerS: 15, touchedMiB: 4096, heapMiB: 700},
+		{liveMiB: 300, mibPerS: 20, touchedMiB: 4096, heapMiB: 1088},
 		{liveMiB: 300, mibPerS: 300, touchedMiB: 4096, heapMiB: 1088},
 		{liveMiB: 800, mibPerS: 300, touchedMiB: 4096, heapMiB: 2800},
 		{liveMiB: 1320, mibPerS: 300, touchedMiB: 8192, heapMiB: 4096},
