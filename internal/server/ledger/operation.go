@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"reflect"
-	"sync"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/requests"
@@ -110,15 +109,12 @@ func place(table []Operation, request any) int {
 // it enters the log. The error is invalid_argument, and names the first bad field. Prepare
 // is idempotent and safe on any goroutine.
 func Prepare(op *v1.Op) *v1.Error {
-	c, request := checkers.Get().(*requests.Checker), op.Message()
-	defer checkers.Put(c)
-	*c = requests.Checker{}
-	OperationOf(request).check(c, request)
+	var c requests.Checker
+	request := op.Message()
+	OperationOf(request).check(&c, request)
 	c.Whole(op)
 	return c.Err()
 }
-
-var checkers = sync.Pool{New: func() any { return new(requests.Checker) }}
 
 // PrepareReview is Prepare for the commands of the Review service.
 func PrepareReview(r *wire.Review) *v1.Error {
