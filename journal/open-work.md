@@ -4,7 +4,7 @@
 
 ## First
 
-1. **Wrong and unlisted:** [YM3](bugs/open/YM3-a-retry-still-pays-for-a-room-that-it-did-not-get.md), [XM9](bugs/open/XM9-a-models-loop-pays-a-respelled-payee-twice.md) and [YC9](bugs/open/YC9-a-refunded-pending-charge-fails-unlisted.md). Each page says what was tried. [YO9](bugs/open/YO9-an-import-in-a-partial-hold-counts-at-no-card.md) passes a limit.
+1. **Wrong and unlisted:** [YM3](bugs/YM3-a-retry-still-pays-for-a-room-that-it-did-not-get.md), [XM9](bugs/XM9-a-models-loop-pays-a-respelled-payee-twice.md) and [YC9](bugs/YC9-a-refunded-pending-charge-fails-unlisted.md). Each page says what was tried. [YO9](bugs/YO9-an-import-in-a-partial-hold-counts-at-no-card.md) passes a limit.
 2. **[OU1](bugs/open/OU1-slow-calls-begin-no-outage.md)** still fences healthy attempts on the fleet, and nobody knows why.
 3. **No tester has seen the last fixes:** the second round of the money rules (YM1 to YM16) had only its finds' scripts run again. So had YG16, YG17, YR4 to YR6, the YA fixes, YM17 to YM22, and the relay's test of a restore.
 4. **Nothing has measured what 0.10.0 costs the fleet or the gateway.** Only [the Mark of a start](unsent-calls.md#the-cost) was timed, on a busy machine.
@@ -27,7 +27,7 @@ No tester saw an acknowledged write lost. Their own checkers and loads are not i
 
 These fixes trade a wrong answer for a refusal or a listing of some right programs. Each deserves a better cure.
 
-- A LangGraph agent that charges again after a handoff is `Unmet` ([YM20](bugs/open/YM20-a-charge-after-a-handoff-is-unmet.md)).
+- A LangGraph agent that charges again after a handoff is `Unmet` ([YM20](bugs/YM20-a-charge-after-a-handoff-is-unmet.md)).
 - A fixed addition with tax leaves its charge listed after a booking has changed.
 - A job that only repeats an amount which is known to be wrong (XM3, XM7) never finishes.
 - A reconciled swap with no `replaces` is UNDONE (U703, which withdrew O711's fix).

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-A model tester found two ways past [XM3](../XM3-a-retry-pays-for-the-room-it-did-not-get.md)'s cure, both unlisted. A retry catches `Differs`, keeps the room of 450 by its token, and pays 900. Or it is handed an old charge of 450 that has no needs, and then books a room of 900.
+A model tester found two ways past [XM3](XM3-a-retry-pays-for-the-room-it-did-not-get.md)'s cure, both unlisted. A retry catches `Differs`, keeps the room of 450 by its token, and pays 900. Or it is handed an old charge of 450 that has no needs, and then books a room of 900.
 
 **Cause.** Only a booking that `if_differs` had kept counted as kept.
 
