@@ -13,7 +13,7 @@ A file is as of its writing, so where two disagree, go by the one under "Start w
 | Providers and chores | Workers ask the provider. Their chores take only spare capacity, and an outage holds up only its own provider. | [storm-control](storm-control.md), [provider-outage](provider-outage.md) | [provider-settings](provider-settings.md), [chores-and-absent-workers](chores-and-absent-workers.md), [unwanted-chores](unwanted-chores.md), [early-checks](early-checks.md), [large-settles](large-settles.md), [stripe-provider](stripe-provider.md) |
 | Replication | Each partition is a Raft group, whose log holds the facts that its leader decided. Any majority's disks commit a write. | [replication](replication.md), [facts](facts.md), [without-the-leaders-disk](without-the-leaders-disk.md) | [replica-parts](replica-parts.md), [followers-keep-bytes](followers-keep-bytes.md), [membership](membership.md), [generations](generations.md), [old-processes](old-processes.md), [noticing-old-disks](noticing-old-disks.md), [lasting-witness](lasting-witness.md), [recovery-rules](recovery-rules.md), [bulk-data](bulk-data.md), [time-served](time-served.md) |
 | Failures | One judge decides a node's health, from the delay that others see. | [sick-nodes](sick-nodes.md), [failover](failover.md) | [suspicion](suspicion.md), [slow-nodes](slow-nodes.md), [busy-shards](busy-shards.md), [partial-failures](partial-failures.md), [full-disks](full-disks.md), [can-store](can-store.md), [surge](surge.md), [admission](admission.md), [mass-reconnect](mass-reconnect.md), [rush](rush.md), [short-lived-workers](short-lived-workers.md), [sites](sites.md), [lossy-links](lossy-links.md), [far-links](far-links.md) |
-| Storage | A node has one log, and a store beside it. Damage is mended from other replicas. | [log](log.md), [task-storage](task-storage.md), [storage-rules](storage-rules.md) | [direct-log](direct-log.md), [history-files](history-files.md), [saving-once](saving-once.md), [shelved-tasks](shelved-tasks.md), [task-parts](task-parts.md), [wide-tasks](wide-tasks.md), [many-changes](many-changes.md), [damage-log](damage-log.md), [damage-state](damage-state.md), [repair](repair.md), [salvage](salvage.md), [erasure](erasure.md), [namespace-retention](namespace-retention.md), [pacing](pacing.md), [old-store](old-store.md), [large-store](large-store.md), [migration](migration.md), [old-releases](old-releases.md) |
+| Storage | A node has one log, and a store beside it. Damage is mended from other replicas. | [log](log.md), [task-storage](task-storage.md), [storage-rules](storage-rules.md) | [direct-log](direct-log.md), [history-files](history-files.md), [saving-once](saving-once.md), [shelved-tasks](shelved-tasks.md), [task-parts](task-parts.md), [wide-tasks](wide-tasks.md), [long-searches](long-searches.md), [many-changes](many-changes.md), [damage-log](damage-log.md), [damage-state](damage-state.md), [repair](repair.md), [salvage](salvage.md), [erasure](erasure.md), [namespace-retention](namespace-retention.md), [pacing](pacing.md), [old-store](old-store.md), [large-store](large-store.md), [migration](migration.md), [old-releases](old-releases.md) |
 | Backups and standbys | A restored ledger is held until it has been reconciled. | [backup](backup.md), [hold](hold.md) | [partial-answers](partial-answers.md), [buckets](buckets.md), [standby](standby.md), [reconcile](reconcile.md), [copied-settings](copied-settings.md), [signatures](signatures.md) |
 | The speed of a write | A write is judged as it arrives, and rounds grow as its shard fills. | [plain-second](plain-second.md), [slowest-waits](slowest-waits.md), [cost-of-a-message](cost-of-a-message.md), [cpu-regained](cpu-regained.md), [where-the-time-goes](where-the-time-goes.md) | [write-path](write-path.md), [request-path](request-path.md), [shards](shards.md), [scheduler](scheduler.md), [scheduling](scheduling.md), [short-passes](short-passes.md), [long-steps](long-steps.md), [turns-and-loads](turns-and-loads.md), [wake-ups](wake-ups.md), [spare-processor](spare-processor.md), [two-cores](two-cores.md), [cores](cores.md), [encoded-calls](encoded-calls.md), [back-half](back-half.md), [facts-speed](facts-speed.md), [throughput](throughput.md), [batched-peak](batched-peak.md), [packets](packets.md), [fewer-waits](fewer-waits.md), [stalls](stalls.md) |
 | Memory | One limit covers the node, and the live heap is kept quick to mark. | [memory-limit](memory-limit.md), [garbage](garbage.md) | [heap](heap.md), [marks](marks.md), [task-memory](task-memory.md), [fresh-memory](fresh-memory.md), [live-attempts](live-attempts.md) |
