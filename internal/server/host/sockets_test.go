@@ -42,3 +42,15 @@ func TestLoadRisesAtOnceAndFallsSlowly(t *testing.T) {
 		t.Errorf("a shard that has 80%% of its only core has a load of %v", alone.load)
 	}
 }
+
+func TestAShardCountsAsFullOnlyWhileItsSpareProcessorIsAway(t *testing.T) {
+	s := sockets{load: 0.3}
+	for i, look := range []struct {
+		processors int
+		want       float64
+	}{{cores, 0.3}, {cores + 1, 0.3}, {cores, 1}, {cores + 1, 0.3}} {
+		if s.noteProcessors(look.processors); s.pressure() != look.want {
+			t.Errorf("look %d: the pressure is %v; want %v", i, s.pressure(), look.want)
+		}
+	}
+}

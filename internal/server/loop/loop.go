@@ -30,6 +30,6 @@ type Env interface {
 	Post(f func())
 	// Spent is how long the current pass has taken so far.
 	Spent() time.Duration
-	// Busy is how much of its time the loop has lately needed, from 0 to 1.
+	// Busy is how much of its time the loop has lately needed, from 0 to 1. It is 1 while the collector needs the rest.
 	Busy() float64
 }

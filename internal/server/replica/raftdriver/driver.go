@@ -6,7 +6,8 @@
 //
 // The library takes about 20 messages to carry one entry through a group of three. While a group is steady, small
 // entries go directly between the replicas' logs, and the library is shown them later, many at once. See lead.go and
-// follow.go. Elections, changes of members, reads, conflicts and catching up are always the library's.
+// follow.go, and journal/direct-entries.md. Elections, changes of members, reads, conflicts and catching up are
+// always the library's.
 package raftdriver
 
 import (
