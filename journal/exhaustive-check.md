@@ -37,7 +37,8 @@ An attempt dies or raises between any two calls, or dies after a replacement has
 | Rollback | The attempt undoes its sales, with or without stating that, and may die half way | Finish anew, or be told of the option |
 | Incomplete book | The attempt ran at level 6, or its book was full | Be refused, or make no other call. In [four cases](bugs/RW4-a-retry-is-granted-a-refusal-that-its-book-lacks.md) such a call must be listed. |
 | Loop | A list has declined items, gains or loses one, and may have a fallback beside it | Make each item once, or not finish. Never hold both choices. |
-| Trip | [Other steps](needs-of-a-sale.md#the-check) share its payment, and refunds fail and rooms end | Leave the rooms paid for, or be listed. Never be told "done" of what has gone. |
+| Trip | [Other steps](needs-of-a-sale.md#the-check) share its payment, and refunds fail and rooms end. It has [four menus](who-has-paid.md) of its own. | Leave the rooms paid for, or be listed. Never be told "done" of what has gone. |
+| Card | A hold's parts are made, fail or turn up late, in any order | Leave the card counting what is paid and held |
 
 A run is *wrong* if it breaks that, whether or not its task is listed, and the test then fails. So is one whose call [fails for another reason](bugs/TE1-a-retrys-call-fails-in-another-way.md). It is *safe* if it is only refused or listed for no good reason.
 

@@ -49,8 +49,7 @@ A tester wrote right programs against the first version, and found about ten tha
 
 The same tester's 400 random trips with exact amounts on one sale were never listed or refused. On 0.9.0, 144 of them were.
 
-Two of its stories still pay wrongly (YM3). A retry catches `Differs`, keeps the room by its token and pays the other price: the call book has no entry for a refusal over an owed effect.
-Or it keeps an old charge with no needs and then books a dearer room, which nothing ties to that charge.
+Two of its stories went on paying wrongly, until YM3 was fixed. [A later page](who-has-paid.md) has the rule that replaced the special cases for differences.
 
 ## What it cost
 

@@ -15,7 +15,8 @@ import (
 // The judge adds up the providers' books, and asks the ledger only whether the task is listed.
 
 // A request is a step of a trip. In its programs PAY is add or capture, as the payment allows. RISE takes Ann's room to 450,
-// and FALL to 200. ROOMS is the price of all rooms with a barn of 90, and ALL has the flight in it too.
+// TAXED is that with its tax, and FALL takes it to 200.
+// ROOMS is the price of all rooms with a barn of 90, and ALL has the flight in it too.
 // A payment whose key begins with "taxed" is a tenth over its price.
 type request struct {
 	first   string
@@ -33,6 +34,7 @@ type tripMenu struct {
 var tripMenus = map[string]tripMenu{
 	"shared": {requestsOfTrips, pastsOfTrips},
 	"fixed":  {requestsWithFixedAmounts, pastsOfTrips[:3]},
+	"taxed":  {requestsWithTax, [][]*move{parseMoves("room book ritz 300 replace", "payment charge taxed-visa 330 replace for=")}},
 	"first":  {requestsThatPayFirst, [][]*move{nil}},
 }
 
@@ -68,6 +70,16 @@ var requestsWithFixedAmounts = []request{
 	{first: "room book savoy 450 keep_or_swap"},
 	{first: "room:bob book inn 210 refuse"},
 	{first: "payment add bob 210 refuse for=bob"},
+	{happens: (*world).endLastRoom},
+}
+
+var requestsWithTax = []request{
+	{first: "room book savoy 450 keep_or_swap; payment add taxed-rise TAXED refuse for=ann"},
+	{first: "room book savoy 450 keep_or_swap; payment add taxed-upgrade TAXED refuse"},
+	{first: "room book savoy 450 keep_or_swap; payment add rise RISE refuse for="},
+	{first: "room:cy book loft 120 refuse; payment add taxed-cy 132 refuse for=cy"},
+	{first: "payment charge diners total replace"},
+	{first: "payment refund goodwill 10 refuse for="},
 	{happens: (*world).endLastRoom},
 }
 
@@ -195,7 +207,7 @@ func (w *world) programOf(text string) []*move {
 			flights += sale.paid
 		}
 	}
-	words := strings.NewReplacer("PAY", pay, "RISE", fmt.Sprint(450-ann), "FALL", fmt.Sprint(200-ann), "ROOMS", fmt.Sprint(rooms), "ALL", fmt.Sprint(rooms+flights))
+	words := strings.NewReplacer("PAY", pay, "RISE", fmt.Sprint(450-ann), "TAXED", fmt.Sprint((450-ann)*11/10), "FALL", fmt.Sprint(200-ann), "ROOMS", fmt.Sprint(rooms), "ALL", fmt.Sprint(rooms+flights))
 	return parseMoves(strings.Split(words.Replace(text), "; ")...)
 }
 
@@ -281,7 +293,7 @@ func (w *world) leavesUnaskedRoomsUnpaid(steps []*tripStep) bool {
 		onlyBooks := func(s *tripStep) bool { return s.name == room.step && !strings.Contains(s.first, "payment") }
 		isForIt := func(part *providerPart) bool {
 			switch {
-			case part.kind != "payment" || !part.sale.stands:
+			case part.kind != "payment" || !part.sale.stands || part.moved == 0:
 				return false
 			case part.paysFor != nil:
 				return part.paysFor.Intent.Subject == "" || part.paysFor.Intent.Subject == room.subject

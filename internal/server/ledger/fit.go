@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	v1 "intentledger/api/intentledger/v1"
@@ -9,8 +10,8 @@ import (
 )
 
 // Only the right amount makes a payment fit bookings that have changed. A room of 300 was charged 330 with its tax, and has become
-// one of 450. An add of 150 ends the listing, since the total has moved as far as the price. So does one of 120, which makes the
-// total the price. After any other the payment stays listed. See journal/needs-of-a-sale.md.
+// one of 450. An add of 150 ends the listing, since the total has moved as far as the price. So do one of 120, which makes the
+// total the price, and one of 165, which has the same tax. After any other the payment stays listed. See journal/needs-of-a-sale.md.
 
 // inheritBasis is for an amendment that keeps its sale's needs, and may name more. It returns how well the sale then fits, and the
 // attempt that must still deal with that.
@@ -251,7 +252,7 @@ func (t rulebook) priceAt(then fit, bookings []offset) (price int64) {
 }
 
 // movesWithPrice reports whether a follow-up leaves its sale as far from the price of its bookings as it was when it last fitted
-// them, with or without the fees for those that were cancelled.
+// them: in money, with or without the fees for those that were cancelled, or as a share.
 func (t rulebook) movesWithPrice(then fit, c, base *claim, bookings []*claim) bool {
 	doubted := t.firstDoubted(base, then.basis)
 	if t.onlyHeld(then.part) || len(then.presumed) >= limits.MaxRefusalClaims || doubted != 0 && doubted <= then.part.at {
@@ -268,8 +269,14 @@ func (t rulebook) movesWithPrice(then fit, c, base *claim, bookings []*claim) bo
 		was = append(was, at)
 	}
 	price, known := priceFor(c, now)
-	surplus := t.paidSince(then, c, base) - (price - t.priceAt(then, was))
-	return known && len(was) > 0 && (surplus == 0 || surplus == t.feesOf(was))
+	priceThen, moved := t.priceAt(then, was), t.paidSince(then, c, base)
+	surplus, paidThen := moved-(price-priceThen), plus(then.part.totals().paid, t.refundedOf(then.part))
+	return known && len(was) > 0 && (surplus == 0 || surplus == t.feesOf(was) || keepsTaxRate(paidThen, priceThen, moved, price))
+}
+
+// keepsTaxRate reports whether a payment that was over its price has moved to the same share of a new price, but for rounding.
+func keepsTaxRate(paidThen, priceThen, moved, price int64) bool {
+	return 0 < priceThen && priceThen < paidThen && math.Abs(float64(price-priceThen)*float64(paidThen)/float64(priceThen)-float64(moved)) < 1
 }
 
 func (t rulebook) feesOf(bookings []offset) (fees int64) {

@@ -28,7 +28,7 @@ type stepBill struct {
 
 	price, rise int64    // Of those that another step has paid.
 	changed     bool     // One of them is more than a new booking.
-	presumed    []*claim // The bookings among them whose payer did not name them.
+	presumed    []*claim // The bookings among them whose payer is only presumed.
 
 	oldAmounts []int64 // The prices and rises of old changes that are in a replacing charge.
 }
@@ -60,7 +60,7 @@ func (t rulebook) ruleOnDifference(asked int64, v *claimVerdict) claimRuling {
 		v.objection = &objection{kind: differencePaid, claims: []*claim{sale}, view: seen, shown: []offset{sale.at}}
 		return claimObjected
 	}
-	v.doubtful = v.doubtful || isPaid || bill.rise != 0 && (bill.changed || asked > bill.due+bill.rise/2)
+	v.doubtful = v.doubtful || isPaid || bill.rise != 0 && bill.changed || asked > bill.due+bill.price/2
 	return claimGranted
 }
 
@@ -79,12 +79,12 @@ func (t rulebook) billOf(v *claimVerdict) (bill stepBill) {
 	}
 	for _, ch := range changes {
 		hadOldPrice := ch.before != nil && (t.graph.anyOfLineage(paidFor, ch.before.at) || t.stoodForSilentCharge(ch.before, parts[0]))
-		payer, named := (*claim)(nil), true
+		payer, sure := (*claim)(nil), true
 		switch {
 		case ch.after != nil:
-			payer, named = t.payerOf(ch.after, parts)
+			payer, sure = t.payerOf(ch.after, parts)
 		case hadOldPrice || t.graph.anyOfLineage(paidForEarlier, ch.before.at):
-			payer = t.payerOfLoss(ch.before, parts)
+			payer, sure = t.payerOfLoss(ch.before, parts)
 		}
 		switch {
 		case payer == nil && hadOldPrice:
@@ -95,8 +95,8 @@ func (t rulebook) billOf(v *claimVerdict) (bill stepBill) {
 		case payer.stepName == v.step.name:
 		case !ch.isOld:
 			bill.price, bill.rise = bill.price+ch.price(), bill.rise+ch.rise()
-			if bill.changed = bill.changed || ch.before != nil; !named {
-				bill.presumed = append(bill.presumed, ch.after)
+			if bill.changed = bill.changed || ch.before != nil; !sure {
+				bill.presumed = append(bill.presumed, cmp.Or(ch.after, ch.before))
 			}
 		case payer.at == parts[0].at && replaced != 0: // A turn is judged before its calls are handed anything, so this refuses nothing.
 			bill.oldAmounts = append(bill.oldAmounts, ch.price(), ch.rise())

@@ -13,8 +13,8 @@ import (
 // pays reports whether a part has moved money for bookings. A refund is goodwill.
 func (c *claim) pays() bool { return !c.failed() && !c.givesBack() && c.purpose() != purposeHold }
 
-// payerOf returns the part of a sale that has paid for a booking at its present price, or nil. named is false if only its amount says so.
-func (t rulebook) payerOf(booking *claim, parts []*claim) (payer *claim, named bool) {
+// payerOf returns the part of a sale that has paid for a booking at its present price, or nil. sure is false if only amounts say so.
+func (t rulebook) payerOf(booking *claim, parts []*claim) (payer *claim, sure bool) {
 	sale := parts[len(parts)-1]
 	isNeeded := t.hasBase(sale.at, t.heir(booking))
 	isIt := func(at offset) bool { return at >= booking.at && t.graph.original(at) == t.graph.original(booking.at) }
@@ -22,10 +22,7 @@ func (t rulebook) payerOf(booking *claim, parts []*claim) (payer *claim, named b
 		switch {
 		case part.at < booking.at || !part.pays():
 		case isNeeded && slices.ContainsFunc(t.partsNeededAtGrant(part), isIt):
-			if part.stepName != booking.stepName && !t.mayPayForOthers(part, sale) {
-				return nil, false
-			}
-			return part, true
+			return t.payerFor(booking.stepName, part, sale)
 		case (part.stepName == booking.stepName || t.opensPayment(part)) && slices.ContainsFunc(t.paidSilentlyBy(part), func(c *claim) bool { return isIt(c.at) }):
 			return part, false
 		}
@@ -34,21 +31,26 @@ func (t rulebook) payerOf(booking *claim, parts []*claim) (payer *claim, named b
 }
 
 // payerOfLoss returns the part by which a sale stopped paying for a booking that was cancelled, or nil.
-func (t rulebook) payerOfLoss(booking *claim, parts []*claim) *claim {
+func (t rulebook) payerOfLoss(booking *claim, parts []*claim) (payer *claim, sure bool) {
 	sale := parts[len(parts)-1]
-	if sale.ends.has(endsOfBasis) {
-		return nil
+	payer = firstThat(parts, func(part *claim) bool { return part.at > t.changedAt(booking.at) && part.pays() })
+	if payer == nil || sale.ends.has(endsOfBasis) {
+		return nil, false
 	}
-	return firstThat(parts, func(part *claim) bool {
-		return part.at > t.changedAt(booking.at) && part.pays() && (part.stepName == t.cancellerOf(booking) || t.mayPayForOthers(part, sale))
-	})
+	return t.payerFor(t.cancellerOf(booking), payer, sale)
 }
 
-// mayPayForOthers reports whether a part may be for another step's booking. A follow-up is not if it leaves some of the price open, or
-// is just what its own step has booked. Say that Ann's room rises by 50 and Bob's falls by 50. Cy's add for her own room then makes
-// the total the price, and has paid for neither change.
-func (t rulebook) mayPayForOthers(part, sale *claim) bool {
-	return !requests.IsFollowUp(part.purpose()) || t.coversItsNeeds(sale) && part.stated.asked != t.priceChangeBy(part.stepName, sale)
+// payerFor judges a part that has made a sale fit some step's change. Another step's follow-up has not paid for that if it leaves
+// some of the price open. If it is just what its own step has booked, nobody knows. Say that Ann's room rises by 50 and Bob's falls
+// by 50. Cy's add for her own room then makes the total the price, and both of their adds may yet come.
+func (t rulebook) payerFor(stepName string, part, sale *claim) (payer *claim, sure bool) {
+	switch {
+	case part.stepName == stepName || !requests.IsFollowUp(part.purpose()):
+		return part, true
+	case !t.coversItsNeeds(sale):
+		return nil, false
+	}
+	return part, part.stated.asked != t.priceChangeBy(part.stepName, sale)
 }
 
 func (t rulebook) coversItsNeeds(sale *claim) bool {
