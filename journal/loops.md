@@ -23,7 +23,7 @@ I first listed only the attempt that had gone past owed effects. The check showe
 
 ## A respelled item under a model
 
-An adapter keeps, at its end, all that its model was briefed on. So a model that paid "René Roy" for "Rene Roy" finished, with nothing listed ([XM9](bugs/open/XM9-a-models-loop-pays-a-respelled-payee-twice.md)).
+An adapter keeps, at its end, all that its model was briefed on. So a model that paid "René Roy" for "Rene Roy" finished, with nothing listed ([XM9](bugs/XM9-a-models-loop-pays-a-respelled-payee-twice.md)).
 
 | Option | Result |
 | --- | --- |

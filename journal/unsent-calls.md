@@ -37,7 +37,7 @@ A client of 0.9.0 makes no promise. Its grants at such a provider now say `searc
 It may still commit. So the client declines in the background until the ledger answers, and holds the task's next Begin and the Release back. A new leader starts each lease anew, so the decline usually comes first.
 If it does not, an assumed claim is taken back and listed. One that waits for a person is voided, but only once a worker has said that there is no check, since a check could be repeating the call.
 
-A Commit goes on in the same way ([YU2](bugs/open/YU2-a-clear-success-is-dropped-in-an-outage.md)).
+A Commit goes on in the same way ([YU2](bugs/YU2-a-clear-success-is-dropped-in-an-outage.md)).
 
 ## Errors
 
