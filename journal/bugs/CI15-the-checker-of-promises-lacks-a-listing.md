@@ -9,3 +9,5 @@ A whole CI run failed in the audit of `TestTheNextReleaseRollsThroughALoadedClus
 **Fix.** The model has the rule, and now demands the listing. The manual states it in full. The test prints the complaints without the counts, and `go test -artifacts` keeps its record.
 
 **Test.** `TestARefusedCancelMustListWhatWasBookedMeanwhile` judges that record, with and without the listing.
+
+The judge of `test/checks/sdks` lacked the same rule, and complained of one trip in a tester's record. It now accepts that listing under the manual's conditions.

@@ -317,4 +317,18 @@ class Trip:
                 died if self.change[t].step == step else any(topic(self.req[u], self.req[t]) for u in self.after(t))
             ):
                 return None
-        return "STEP_DIED without cause"
+        return None if any(self.could_not_cancel(step, t) for step in self.last) else "STEP_DIED without cause"
+
+    def could_not_cancel(self, step, t):
+        """A call of the step has failed, and its last attempt was refused the cancel of what was booked meanwhile."""
+        began = next((h for h in reversed(self.history) if h.kind == "BEGAN" and h.step == step), None)
+        granted = {h.token: h for h in self.history if h.kind == "GRANTED"}
+        if self.closure or not began or t in self.gone or self.last[step].cause == "FINISHED":
+            return False
+        refused = any(
+            o["op"] == "cancel" and o["token"] == t and self.epoch.get(o["aid"]) == began.epoch
+            for o in self.ops(step)
+            if o["err"] == "undone" or (o["err"] and o["err"] not in REFUSALS)  # Its answer may have been lost.
+        )
+        has_failed = any(h.step == step and self.state[u] == "VOID" for u, h in granted.items())
+        return refused and has_failed and self.maker(t) != step and granted[t].at > began.at
