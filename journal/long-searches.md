@@ -39,5 +39,4 @@ As a check, a throwaway build ran each search before every command of the scenar
 
 - A search is not stored. A new leader repeats it, as does a task that has left memory. Meanwhile all commands of a task with a passed deadline wait, or the one step's Begin does: about 45 µs for each effect.
 - An effect that meets a deadline takes about 100 bytes at the leader.
-- These still walk a long step in one command, and were only read, not run: the retry of an *unfinished* step that was handed many effects (`goOnCounting`), a reopening (`reopen`), and a step that stops with a `requires` behind many holds (`missing`).
-  The first two write a fact for each effect, so their pieces would need a half-begun attempt.
+- The retry of an *unfinished* step read all that it had been handed too. It now uses the same search, but still writes a link for each effect in one command ([OU2](bugs/open/OU2-a-long-steps-retry-is-one-command.md)).

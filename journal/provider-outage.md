@@ -172,8 +172,44 @@ A partition now pauses a provider whose calls have been under way for 5 s, once 
 | Its p99 in the worst 30 s, and when calm | 22 s; 46 ms | 7.5 s; 24 ms |
 | Drain and audit | Cut short | Clean, 184 s after the last new trip |
 
-Live attempts went on rising after the doubts had stopped, from 47,000 to 73,000 in 70 s, and then fell by 32,000 within 10 s. The worst waits came from then on, with the nodes at 90% of their cores.
-The generator was up to 2.8 s late too, so it is not known whose fault the fencing is. Those attempts are the next thing to look at.
+Live attempts went on rising after the doubts had stopped, from 47,000 to 73,000 in 70 s. The generator was up to 2.8 s late too, so it was not known whose fault the fencing was.
+
+### Why healthy attempts were fenced
+
+The next run recorded every request by the second, each lease's state when it was fenced, and the collections and profiles of all four programs. It showed a chain of five links.
+
+| Second | What was measured | Change |
+| --: | --- | --- |
+| To 12 | 32,000 calls stood in the queue of a provider with a capacity of 2,000. Only tight memory stopped that, and all of them then fell in doubt. | A provider is also paused once more calls than its capacity have been under way for 5 s. 12,000 then fall in doubt. |
+| 18 to 108 | The rising attempts were at the *cards'* provider, which the script's weights put over its capacity too. It was not paused, since its pile was under half of the largest. Memory ran short at 121. | A pile that is paused no longer counts as the largest. |
+| 59 to 67, and from 126 | After a pause of 1.1 s the generator stayed saturated. Nodes answered renewals in 2 to 5 ms, and its workers saw 250 ms. They left up to 5,800 sound connections a second, and sent every waiting request again. | Before the Go client counts silence, it lets its process read what has arrived. |
+| 141 to 175 | The attempts in doubt had used up their patience, and asked in a loop: 23,000 requests a second. | After four quick looks, each look waits a whole slice. It doubled from 100 ms. |
+| 265 to 272 | Unserved Begins had grown to 546,000 goroutines, and the generator's collection took 6.7 s. **All 7,899 attempts were fenced then.** For 4,620 of them the overdue renewal had not even been sent, so the ledger was right. | After a long collection the generator takes more room, up to a quarter of the machine, and so collects less often. |
+
+The third link is Go's. With no idle core it looks at the network every 10 ms, and at 128 sockets each time. With 6,000 that is up to half a second, which fits what was seen, but was not measured apart.
+
+| One run each, on ten cores of a busy host | Before | With the first three changes | With all five |
+| --- | --: | --: | --: |
+| Most claims in doubt | 32,000 | 14,000 | 13,900 |
+| Most live attempts | 75,700 | 50,500 | 56,100 |
+| Most connections left in a second, up to second 140 | 5,766 | 1,279 | Not compared |
+| A node was short of memory | Yes | No | No |
+| The generator's longest collection | 6.7 s | 2.1 s | 1.4 s |
+| Healthy attempts fenced | 7,899 | 6 | 0 |
+| Begins that were shed, and sent again | Up to 1,500 a second | 16,800 | 4,100 |
+| The bystander's p99 in the worst 30 s; when calm | Not read | 462; 35 ms | 285; 16 ms |
+| Its failed steps | Not read | 0 | 0 |
+| Audit | Stopped before | Clean | Clean |
+
+The last run also had that day's other changes to the nodes. No change was measured by itself, since a run takes ten cores for nine minutes.
+
+**Costs.** Callers of a provider that stays over its stated capacity get PROVIDER_DOWN sooner, where they stood in its queue. It stays full, so it serves no fewer. The generator took 26 GB, from 12.
+
+**Wrong guesses.** The first suspect was the nodes' walk over forwarded calls, which had once taken 28% of a core. It took under 1%.
+The generator's goroutines also do most of its marking, although its collections are off. That looked like an overflow in Go's pacer, but a finite memory limit changed nothing. Probably each of 70,000 goroutines pays the least assist once.
+
+**What is left.** The script allows the bystander 100 ms, so it still exits with 1. For most of the outage each second's p99 is between 15 and 150 ms. Nodes of 800 MiB then collect every 3 s, for 90 to 230 ms each.
+The worst 30 s follow the provider's return, with the nodes at 1.65 of their two cores, and the generator, whose cores the bystander shares, at 3.6 of four.
 
 ### A million waiting steps
 
@@ -198,4 +234,4 @@ The outage's script never judged the audit or the drain, and its limit of 100 ms
 | --- | --- |
 | Each return is a Begin, a refusal and a Release | 1,500 a second beside 2,000 steps. A retry that named its provider in its Begin could be refused for a third of that. |
 | The drain goes at the rate of returns, however much the provider has to spare | Up to half of the outage's length |
-| Calls that hang, and attempts that are killed, report no failure | They begin an outage only once they [have piled up](#calls-that-pile-up), and that many still overload the fleet's nodes when they fail. |
+| Calls that hang, and attempts that are killed, report no failure | They begin an outage only once they [have piled up](#calls-that-pile-up). With no capacity stated, that is late. |

@@ -261,7 +261,7 @@ func (x *call) beginImport(s *step, made token) {
 	x.record(&fact{kind: factBegan, name: s.name, epoch: x.nextEpoch(s), attemptID: xxhash.Sum64(made[:]), payload: note}, s, nil)
 	for _, at := range handed { // The step's next attempt still counts on these.
 		if s.entry(at) == nil {
-			x.recordLink(s, linkRelies, x.claimAt(at))
+			x.recordLinkTo(s, linkRelies, at)
 		}
 	}
 }

@@ -89,10 +89,13 @@ func (x *call) link(s *step, kind linkKind, c *claim) {
 	}
 }
 
-func (x *call) recordLink(s *step, kind linkKind, c *claim) {
-	x.record(&fact{kind: factLinked, attempt: s.began, claim: c.at, link: kind}, s, nil)
+func (x *call) recordLink(s *step, kind linkKind, c *claim) { x.recordLinkTo(s, kind, c.at) }
+
+// recordLinkTo spares a read of the claim.
+func (x *call) recordLinkTo(s *step, kind linkKind, claim offset) {
+	x.record(&fact{kind: factLinked, attempt: s.began, claim: claim, link: kind}, s, nil)
 	if kind == linkRelies {
-		x.noteShared(c)
+		x.noteShared(claim)
 	}
 }
 

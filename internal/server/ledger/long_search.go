@@ -50,8 +50,9 @@ func (x *call) searchAhead(cmd *wire.Command) (complete bool) {
 		return false
 	}
 	if begin := cmd.GetOp().GetBegin(); begin != nil {
-		if s := x.steps.Get(begin.Step); s != nil && s.done() && x.reliesOnMany(s) {
-			return x.searchUndone(s, onePiece)
+		if s := x.steps.Get(begin.Step); s != nil && x.reliesOnMany(s) {
+			verdict := judgeBegin(s, begin)
+			return verdict != beginDone && verdict != beginGranted || x.searchUndone(s, onePiece)
 		}
 	}
 	return true
@@ -67,7 +68,7 @@ func (t *Task) SearchAhead(read *v1.Op) (complete bool) {
 	return t.rulebook().searchCoverage(onePiece)
 }
 
-// catchUp has a search look again at all parts of each sale that a fact from upTo on has changed.
+// catchUp has a search look again at all parts of each sale that a fact from upTo on has changed, or linked to a step.
 func (t rulebook) catchUp(upTo *offset, left *ration, look func(part offset)) (complete bool) {
 	var lookAtParts func(offset)
 	lookAtParts = func(part offset) {
@@ -81,7 +82,7 @@ func (t rulebook) catchUp(upTo *offset, left *ration, look func(part offset)) (c
 	for ; *upTo < t.history.End() && *left > 0; *left-- {
 		var f fact
 		next := t.read(*upTo, &f)
-		if f.kind == factMoved || f.kind == factRelated {
+		if f.kind == factMoved || f.kind == factRelated || f.kind == factLinked {
 			lookAtParts(t.graph.original(f.claim))
 		}
 		*upTo = next

@@ -140,3 +140,31 @@ func TestALongStepsRedeliveryReadsItsEffectsOnceAndInPieces(t *testing.T) {
 	end(0) // The search has passed it.
 	expectUndone(2, 2*wideEffects)
 }
+
+// stepThatWasHandedMany leaves the step "again" unfinished, and returns the token of its last effect too.
+func stepThatWasHandedMany(t *testing.T) (r *replica, last string) {
+	r = newReplica(t, nil)
+	first := r.begin("first", "a").Attempt
+	for i := range wideEffects {
+		r.must(&v1.CommitRequest{Attempt: first, Token: r.must(guestClaim(first, "mail", i)).GetClaim().Claim.Token})
+	}
+	r.must(&v1.FinishRequest{Attempt: first})
+	again := r.begin("again", "a").Attempt
+	for i := range wideEffects {
+		last = r.must(guestClaim(again, "mail", i)).GetClaim().Claim.Token
+	}
+	r.must(&v1.ReleaseRequest{Attempt: again})
+	return r, last
+}
+
+func TestTheRetryOfAStepThatWasHandedManyEffectsReadsThemInPieces(t *testing.T) {
+	t.Parallel()
+	r, last := stepThatWasHandedMany(t)
+	retry, _ := inSmallPieces(t, r, &v1.BeginRequest{Task: key.Name, Step: "again", AttemptId: "b"})
+	r.must(&v1.FinishRequest{Attempt: retry.GetBegin().GetAttempt()})
+
+	r.must(&v1.ReportRequest{Task: key.Name, Token: last, Outcome: v1.Report_REPORT_ENDED})
+	if result, _ := inSmallPieces(t, r, &v1.BeginRequest{Task: key.Name, Step: "again", AttemptId: "c"}); verdict(result) != "UNDONE" {
+		t.Errorf("the retry counts on an effect that has ended, and its redelivery is answered %s", verdict(result))
+	}
+}
