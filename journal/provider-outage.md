@@ -201,7 +201,7 @@ The third link is Go's. With no idle core it looks at the network every 10 ms, a
 | Its failed steps | Not read | 0 | 0 |
 | Audit | Stopped before | Clean | Clean |
 
-The last run also had that day's other changes to the nodes. No change was measured by itself, since a run takes ten cores for nine minutes.
+The middle run had the old generator, so the fall from 7,899 to 6 is the product's. The last 6 were fenced in that generator's pause of 2.1 s, and their going is probably the rig's gain. The last run also had that day's other changes to the nodes. No change was measured by itself, since a run takes ten cores for nine minutes.
 
 **Costs.** Callers of a provider that stays over its stated capacity get PROVIDER_DOWN sooner, where they stood in its queue. It stays full, so it serves no fewer. The generator took 26 GB, from 12.
 
