@@ -25,7 +25,7 @@ A survivor had about 480,000 live objects, and now has 340,000. One of over 512 
 | An upgraded stream has no context, and drops its closed `net.Conn` | 032b01a3 | 12 of a connection's 40 objects, or about 40,000 |
 | A message's other fields are decoded into reused memory. Reads and polls take no pooled call. | 032b01a3 | 2 to 3% of the garbage |
 | Listed claims are reused, and a forwarded call is decoded without a scratch | 231e2ed6 | About 3% of the garbage |
-| A task that has rested keeps up to 8 KiB of history in one block | 267365bf | About 12,000 large objects. The copies add perhaps 3% of garbage. |
+| A task that has rested keeps up to 8 KiB of history in one block | 267365bf | About 12,000 large objects. The copies add perhaps 3% of garbage. ([Undone later](smaller-heap.md).) |
 | Spare folded states are bounded by those that are awake | 267365bf | 3,300 objects of 2 KB, full of pointers |
 
 **The collection before the rush lost a third of the heap's huge pages.** It runs early, and the runtime gives back whatever was not in use at its last collection. That memory came back as small pages:

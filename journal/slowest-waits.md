@@ -52,7 +52,7 @@ and within a quarter if the node has no limit of its own. A batched load has lit
 | Their share of the slowest 1%, in % | 54, 50, 65 | 0, 0, 1 |
 | Calm p99, ms | 22, 26, 31 | 22, 22, 25 |
 
-**This buys the wait with memory, and makes no collection shorter.** A node with a limit of 2 GiB gains next to nothing. The run is also kind to it: the heap is due at about the time of the loss,
+**This buys the wait with memory, and makes no collection shorter.** ([A later entry](smaller-heap.md) takes it back.) A node with a limit of 2 GiB gains next to nothing. The run is also kind to it: the heap is due at about the time of the loss,
 so it is collected in the lull that follows, and lasts from then until the run's end. A long outage would meet a collection on each survivor about once a minute.
 
 **New memory can be very dear.** These virtual machines' hosts took 2 to 13 ms to back 2 MiB, and the core stands still meanwhile. My first version touched the new room at a tenth of a core. It now takes a fiftieth,
