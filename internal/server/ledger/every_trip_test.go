@@ -84,6 +84,7 @@ var requestsWithTax = []request{
 }
 
 var requestsThatPayFirst = []request{
+	{first: "payment:ann charge visa 450 replace; room book savoy 450 keep_or_swap", retry: "payment:ann charge amex 900 replace; room book suite 900 keep_or_swap"},
 	{first: "payment:ann charge visa 450 keep; room book savoy 450 keep_or_swap", retry: "payment:ann charge visa 900 keep; room book suite 900 keep_or_swap"},
 	{first: "payment:ann charge visa 450 refuse; room book savoy 450 refuse", retry: "payment:ann charge visa 900 refuse or-keeps; room book suite 900 refuse or-keeps"},
 	{first: "room book savoy 450 refuse; payment:ann charge visa 450 refuse", retry: "room book suite 900 refuse or-keeps; payment:ann charge visa 900 refuse or-keeps"},

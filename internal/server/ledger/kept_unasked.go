@@ -38,36 +38,66 @@ func (t rulebook) keptUnasked(s *step, mayCount func(effect offset, kind uint64)
 	return kept
 }
 
-// doubtKeptCharges is for an attempt that is about to finish. It asked to charge 900, has kept an earlier charge of 450 that names no
-// needs, and has booked a room of 900. Nothing else ties that room to the charge.
-func (x *call) doubtKeptCharges(s *step) {
+// doubtIfKeptApart is for an attempt that is about to finish. Only its step ties a payment with no needs to its bookings, and a retry
+// may have kept the one and chosen the other anew. It asks to charge 900, keeps the charge of 450, and books a room of 900.
+func (x *call) doubtIfKeptApart(s *step) {
 	if s.links == nil && (s.book == nil || !s.isRetry()) {
 		return
 	}
-	isEarlier := func(at offset, _ uint64) bool { return at < s.began || s.entry(at) == nil }
-	for _, k := range x.keptUnasked(s, isEarlier) {
-		charge := x.heir(k.effect)
-		if x.firstPart(charge).purpose() != purposeCharge || x.hasNeeds(charge) || charge.ends.has(endsOfBasis) {
-			continue
-		}
-		price, bookedSince := int64(0), false
-		for _, ch := range x.priceChangesOf(s, nil) {
-			if ch.after != nil && x.leftUnpaidBy(charge)(ch.after) {
-				price, bookedSince = plus(price, ch.price()), bookedSince || x.attemptOf(ch.after.at) > charge.at
-			}
-		}
-		if bookedSince && price != plus(charge.totals().paid, x.refundedOf(charge)) && !x.hasPaidSince(s, charge) {
-			for part := charge; part != nil; part = x.openSuccessor(part) { // Another step's follow-up may be under way.
-				x.doubtAmount(part)
-				x.setEnds(part, part.ends|endPresumed)
-			}
-		}
+	kept := x.keptUnasked(s, func(at offset, _ uint64) bool { return at < s.began || s.entry(at) == nil })
+	if len(kept) == 0 {
+		return
+	}
+	payments := x.silentPaymentsOf(s)
+	if len(payments) == 0 || payments[0].ends.has(endsOfBasis) || !x.wasKeptApart(s, payments, kept) {
+		return
+	}
+	for part := payments[0]; part != nil; part = x.openSuccessor(part) { // Another step's follow-up may be under way.
+		x.doubtAmount(part)
+		x.setEnds(part, part.ends|endPresumed)
 	}
 }
 
-// hasPaidSince reports whether a step has made another payment after a charge, which may be for what that leaves open.
-func (t rulebook) hasPaidSince(s *step, charge *claim) bool {
-	return slices.ContainsFunc(lastOf(s.claims, callsSearched), func(e stepClaim) bool {
-		return e.at > charge.at && e.state == committed && t.isStatedPayment(t.claimOf(&e))
-	})
+// silentPaymentsOf returns the latest payments with no needs that a step has made or been handed, oldest first.
+func (t rulebook) silentPaymentsOf(s *step) (payments []*claim) {
+	add := func(c *claim) {
+		if sale := t.heir(c); sale.state == committed && t.isStatedPayment(sale) && !t.onlyHeld(sale) && !t.hasNeeds(sale) && !hasClaim(payments, sale) {
+			payments = append(payments, sale)
+		}
+	}
+	for _, e := range lastOf(s.claims, callsSearched) {
+		add(t.claimOf(&e))
+	}
+	for _, at := range lastOf(s.linked(linkRelies), callsSearched) {
+		add(t.claimAt(at))
+	}
+	slices.SortFunc(payments, func(a, b *claim) int { return cmp.Compare(t.graph.original(a.at), t.graph.original(b.at)) })
+	return payments
+}
+
+// wasKeptApart reports whether the first of a step's payments may be for another choice than its bookings are, and is not their price.
+func (t rulebook) wasKeptApart(s *step, payments []*claim, kept []keptEffect) bool {
+	sale, paidBy := payments[0], t.attemptOf(t.graph.original(payments[0].at))
+	isKept := func(c *claim) bool {
+		return slices.ContainsFunc(kept, func(k keptEffect) bool { return t.graph.original(k.effect.at) == t.graph.original(c.at) })
+	}
+	var total, paidInAll int64
+	for _, payment := range payments {
+		paidInAll = plus(paidInAll, plus(payment.totals().paid, t.refundedOf(payment)))
+	}
+	paid := []int64{paidInAll, plus(sale.totals().paid, t.refundedOf(sale)), t.firstPart(sale).totals().paid}
+	var bookedLater, keptWithIt, keptApart, paysForOne bool
+	for _, ch := range t.priceChangesOf(s, nil) {
+		if ch.after == nil || !t.leftUnpaidBy(sale)(ch.after) {
+			continue
+		}
+		bookedBy := t.attemptOf(t.graph.original(ch.after.at))
+		total, paysForOne = plus(total, ch.price()), paysForOne || slices.Contains(paid, ch.price())
+		bookedLater = bookedLater || t.attemptOf(ch.after.at) > paidBy
+		keptWithIt, keptApart = keptWithIt || isKept(ch.after) && bookedBy <= paidBy, keptApart || isKept(ch.after) && bookedBy != paidBy
+	}
+	if isKept(sale) {
+		return bookedLater && !keptWithIt && !slices.Contains(paid, total)
+	}
+	return keptApart && !paysForOne && !slices.Contains(paid, total)
 }

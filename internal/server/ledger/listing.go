@@ -140,6 +140,7 @@ func (x *call) followMove(c *claim, was *status) {
 	case c.state == committed && was.state != committed:
 		x.clearIfMadeAnew(c)
 		x.endDisputeOver(c)
+		x.stopWatchingPaidSilently(c)
 		x.keepSlotOfBase(c)
 		x.relistAll(x.placesTakenBy(c))
 		x.relistDependents(c)

@@ -98,11 +98,32 @@ func (t rulebook) billOf(v *claimVerdict) (bill stepBill) {
 			if bill.changed = bill.changed || ch.before != nil; !sure {
 				bill.presumed = append(bill.presumed, cmp.Or(ch.after, ch.before))
 			}
-		case payer.at == parts[0].at && replaced != 0: // A turn is judged before its calls are handed anything, so this refuses nothing.
+		case payer.at == parts[0].at && t.wasLeftToATotal(cmp.Or(ch.after, ch.before), payer): // A turn is judged before its calls are handed anything, so this refuses nothing.
 			bill.oldAmounts = append(bill.oldAmounts, ch.price(), ch.rise())
 		}
 	}
 	return bill
+}
+
+// wasLeftToATotal reports whether a booking's step never paid for it, and another's charge took it on in replacing the sale. A payment
+// for it may then be on its way.
+func (t rulebook) wasLeftToATotal(booking, charge *claim) bool {
+	since := max(booking.at, t.changedAt(booking.at))
+	for range salesSearched {
+		before := t.graph.at(charge.at).predecessor()
+		if before == 0 {
+			return false
+		}
+		parts := t.partsOf(t.heir(t.claimAt(before)))
+		if parts[0].at < since {
+			paysForIt := func(part *claim) bool {
+				return part.at > since && part.pays() && (part.stepName == booking.stepName || t.wasFirstFor(part, booking))
+			}
+			return charge.stepName != booking.stepName && !slices.ContainsFunc(parts, paysForIt)
+		}
+		charge = parts[0]
+	}
+	return true
 }
 
 // stoodForSilentCharge reports whether a booking stood when a sale was opened with no needs. Its change then lists that sale.

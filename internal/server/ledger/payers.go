@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"intentledger/internal/server/ledger/requests"
@@ -81,37 +82,38 @@ func (t rulebook) opensPayment(part *claim) bool {
 }
 
 // paidSilentlyBy returns the bookings that a part has paid for without naming any. A follow-up may be for one of its own step, or
-// of its very amount.
+// of its very amount. A discount may take up to half of the cheapest one's price.
 func (t rulebook) paidSilentlyBy(part *claim) []*claim {
 	if !part.pays() || part.purpose() == unstated || len(t.newNeedsOf(part)) > 0 {
 		return nil
 	}
 	opens, amount := t.opensPayment(part), part.details().own
-	bookings := slices.DeleteFunc(t.bookingsStandingAt(part), func(booking *claim) bool {
-		mayBeForIt := opens || amount == booking.amount || amount > booking.amount && part.stepName == booking.stepName
+	bookings := slices.DeleteFunc(t.bookingsAround(part), func(booking *claim) bool {
+		mayBeForIt := opens || amount == booking.amount || amount > booking.amount/2 && part.stepName == booking.stepName
+		if booking.at > part.at {
+			mayBeForIt = opens && t.paidInAdvance(part, booking) || !opens && amount == booking.amount && part.stepName == booking.stepName
+		}
 		return !mayBeForIt || !requests.SameCurrency(booking.currency(), part.currency()) || !t.leftUnpaidBy(part)(booking)
 	})
-	var price int64
+	price, cheapest := int64(0), int64(math.MaxInt64)
 	for _, booking := range bookings {
-		price = plus(price, booking.amount)
+		price, cheapest = plus(price, booking.amount), min(cheapest, booking.amount)
 	}
-	if opens && plus(amount, t.refundedOf(part)) < price {
+	if opens && price-plus(amount, t.refundedOf(part)) > cheapest/2 {
 		return nil
 	}
 	return bookings
 }
 
-// bookingsStandingAt returns the latest bookings that stood when a part was granted.
-func (t rulebook) bookingsStandingAt(part *claim) (bookings []*claim) {
-	searched := min(max(part.commitSeq, 1)-1, callsSearched)
-	if searched == 0 {
-		return nil
-	}
-	for _, at := range slices.Backward(t.effectsAfter(part.commitSeq-1-searched, int(searched))) {
+// bookingsAround returns the latest bookings that stood when a part was granted, and the first that came after it.
+func (t rulebook) bookingsAround(part *claim) (bookings []*claim) {
+	after := max(part.commitSeq, callsSearched+1) - callsSearched - 1
+	for _, at := range slices.Backward(t.effectsAfter(after, 2*callsSearched)) {
 		c := t.claimAt(t.claimAsOf(at).at)
-		hasLaterPart := func(later *claim) bool { return t.graph.original(later.at) == t.graph.original(c.at) }
+		isLaterPart := func(later *claim) bool { return t.graph.original(later.at) == t.graph.original(c.at) }
 		stood := c.state == committed || c.state == amended || t.changedAt(c.at) > part.at
-		if c.at < part.at && c.commitSeq != 0 && stood && t.isBooking(c) && !slices.ContainsFunc(bookings, hasLaterPart) {
+		changesOlderOne := c.at > part.at && t.graph.at(c.at).predecessor() != 0
+		if c.commitSeq != 0 && stood && !changesOlderOne && t.isBooking(c) && !slices.ContainsFunc(bookings, isLaterPart) {
 			bookings = append(bookings, c)
 		}
 	}
@@ -121,13 +123,37 @@ func (t rulebook) bookingsStandingAt(part *claim) (bookings []*claim) {
 // droppedSilently returns the bookings that a sale had paid for without naming them, and that the charge in its place cannot have in
 // its amount. One that is worked out from its needs has nothing else in it.
 func (t rulebook) droppedSilently(c, earlier *claim, priced bool) (dropped []*claim) {
-	surplus := plus(c.amount, t.refundedOf(c)) - totalOf(t.standingNeeds(c))
 	for _, part := range t.partsOf(earlier) {
 		for _, booking := range t.paidSilentlyBy(part) {
-			if now := t.lastMade(t.graph.latestOf(booking.at)); now.state == committed && (priced || surplus < now.amount) {
+			if now := t.lastMade(t.graph.latestOf(booking.at)); now.state == committed && t.leftUnpaidBy(c)(now) && !hasClaim(dropped, now) {
 				dropped = append(dropped, now)
 			}
 		}
 	}
+	if !priced && plus(c.amount, t.refundedOf(c))-totalOf(t.standingNeeds(c)) >= totalOf(dropped) {
+		return nil
+	}
 	return dropped
+}
+
+// stopWatchingPaidSilently follows the commit of a charge with no needs. If that is just the price of what another has dropped, it
+// answers for those bookings from now on.
+func (x *call) stopWatchingPaidSilently(c *claim) {
+	if x.changeLog == nil || x.graph == nil || c.purpose() != purposeCharge || x.hasNeeds(c) {
+		return
+	}
+	bookings := x.paidSilentlyBy(c)
+	if totalOf(bookings) != c.amount {
+		return
+	}
+	for _, booking := range bookings {
+		for _, at := range x.graph.followersOf(booking.at) {
+			if other := x.claimAt(at); other.state == committed && other.ends&endsOfBasis == endPresumed {
+				b := x.graph.basisOf(at)
+				b.lineages = withoutOffset(b.lineages, x.graph.lineageOf(booking.at))
+				x.noteBasis(other, b)
+				x.relist(at)
+			}
+		}
+	}
 }
