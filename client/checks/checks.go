@@ -77,11 +77,14 @@ func Opaque(context.Context, *client.Claim) (client.Finding, error) {
 
 // Cancel wraps a function that undoes a claim's effect, and returns the fee that the
 // provider retains. It must be safe to repeat, as it is under client.CancelKey, and succeed if the effect is undone already.
+// If it has only voided a pending charge, it returns [ErrEnded].
 func Cancel(undo func(context.Context, *client.Claim) (fee int64, err error)) Func {
 	return func(ctx context.Context, c *client.Claim) (client.Finding, error) {
 		switch fee, err := undo(ctx, c); {
 		case errors.Is(err, ErrKept):
 			return client.Finding{Outcome: client.Kept}, nil
+		case errors.Is(err, ErrEnded):
+			return client.Finding{Outcome: client.Ended}, nil
 		case err != nil:
 			return failed(err)
 		default:

@@ -38,6 +38,7 @@ func TestEachKindGivesOnlyItsOwnAnswers(t *testing.T) {
 		"opaque":           {checks.Opaque, client.Unknown, nil},
 		"cancelled":        {undoing(nil), client.Cancelled, nil},
 		"kept":             {undoing(checks.ErrKept), client.Kept, nil},
+		"voided":           {undoing(checks.ErrEnded), client.Ended, nil},
 		"cancel failure":   {undoing(errDown), client.Unknown, errDown},
 	} {
 		f, err := c.check(t.Context(), &client.Claim{})

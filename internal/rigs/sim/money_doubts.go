@@ -1,26 +1,28 @@
 package sim
 
 import (
-	"slices"
-
 	v1 "intentledger/api/intentledger/v1"
 )
 
 // The books must bear these doubts out, although the money may be right.
 
-// keptBeforeBooking reports whether a step has asked for another amount than a payment has, and a later attempt has made a booking.
+// keptBeforeBooking reports whether a retry may have kept a payment or a booking against its own request. Another attempt has then made
+// one of the trip's bookings, and the payment is not just their price. The books do not show what was refused.
 func (w *world) keptBeforeBooking(c *v1.Claim) bool {
-	paid, askedOther := w.orderOf(c), false
-	for _, o := range w.orders {
-		askedOther = askedOther || o.trip == paid.trip && o.step == paid.step && o.slot.kind == "payment" && o != paid
+	paid := w.orderOf(c)
+	price, bookedApart, hasOthers := int64(0), false, false
+	for _, b := range paid.trip.bookings {
+		if booked := w.model.task(c.Task).Claim(b.token); b.slot.kind != "payment" && booked.GetCommitSeq() != 0 {
+			price, bookedApart = price+booked.Amount, bookedApart || booked.Epoch != c.Epoch
+			hasOthers = hasOthers || booked.Step != c.Step || b.cancelled && booked.Epoch != c.Epoch
+		}
 	}
-	return paid.slot.kind == "payment" && askedOther && slices.ContainsFunc(paid.trip.bookings, func(b *booking) bool {
-		later := w.model.task(c.Task).Claim(b.token)
-		return b.slot.kind != "payment" && later.GetCommitSeq() != 0 && later.GetStep() == c.Step && later.GetEpoch() > c.Epoch
-	})
+	return paid.slot.kind == "payment" && isSettled(c.State) && (hasOthers || bookedApart && (price != c.Amount || price != paid.amount))
 }
 
-// endedUnconfirmed reports whether a charge has ended at the bank after its cancellation began, and was never seen to be final.
+// endedUnconfirmed reports whether a charge that was pending has ended at the bank, was never seen to be final, and had a cause to be cancelled.
 func (t *tour) endedUnconfirmed(d *deal) bool {
-	return d.vendor == t.bank && d == d.sale.deals[0] && d.sale.ended && !t.token(d.token).seenFinal
+	record := t.token(d.token)
+	hadCause := record.cancelAsked || t.closure.GetCancel() || t.swappedFor(d) || d.cancelOnLoss && t.anyBase(d, t.shaken)
+	return d.vendor == t.bank && d == d.sale.deals[0] && d.wasPending && d.sale.ended && !record.seenFinal && hadCause
 }

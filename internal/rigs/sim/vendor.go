@@ -24,6 +24,8 @@ type deal struct {
 	pending   bool
 	confirmed bool // it has been final at some time
 	failed    bool // it was pending, and came to nothing
+
+	wasPending bool
 }
 
 // A sale is one effect, with the calls that made and amended it.
@@ -92,7 +94,7 @@ func (v *vendor) sell(token string, wish *wish) *deal {
 	}
 	d.sale.deals = append(d.sale.deals, d)
 	d.pending = v.chance(0.3)
-	d.confirmed = !d.pending
+	d.confirmed, d.wasPending = !d.pending, d.pending
 	v.tracef(v, "makes %s for %v at %d: pending %v, firm %v, %v %s", token, wish.slot, d.price, d.pending, d.sale.firm, wish.how, wish.base)
 	wish.tour.judgeDeal(d)
 	v.employ("webhook", func(a *actor) { v.followUp(a, d) })

@@ -275,8 +275,9 @@ func (t rulebook) movesWithPrice(then fit, c, base *claim, bookings []*claim) bo
 }
 
 // keepsTaxRate reports whether a payment that was over its price has moved to the same share of a new price, but for rounding.
+// Over 30% more is no tax, and may be for a booking that the payment does not name.
 func keepsTaxRate(paidThen, priceThen, moved, price int64) bool {
-	return 0 < priceThen && priceThen < paidThen && math.Abs(float64(price-priceThen)*float64(paidThen)/float64(priceThen)-float64(moved)) < 1
+	return priceThen < paidThen && float64(paidThen) <= 1.3*float64(priceThen) && math.Abs(float64(price-priceThen)*float64(paidThen)/float64(priceThen)-float64(moved)) < 1
 }
 
 func (t rulebook) feesOf(bookings []offset) (fees int64) {

@@ -172,15 +172,17 @@ func (t rulebook) priceChangesOf(s *step, named []*claim) (changes []priceChange
 
 func lastOf[T any](list []T, n int) []T { return list[max(len(list)-n, 0):] }
 
-// mendedMeanwhile is for two steps that each find a sale short of 150. It returns another step's add or capture of the very amount
-// that is asked, if that has made the sale fit since this step began, and the step has booked nothing that is still to be paid.
+// mendedMeanwhile is for two steps that each find a sale short of 150. It returns another step's add or capture, if that has made the
+// sale fit since this step began, and the step has booked nothing that is still to be paid. It must be of the very amount that is
+// asked, unless a booking had changed. Several amounts mend that, so half to twice as much may be the same difference.
 func (t rulebook) mendedMeanwhile(asked int64, v *claimVerdict) *claim {
 	s, sale := v.step, v.base
 	if sale.ends.has(endsOfBasis) || !t.coversItsNeeds(sale) {
 		return nil
 	}
 	for part := sale; part.at > s.order() && part.stepName != s.name && requests.IsFollowUp(part.purpose()); part = t.baseOf(part) {
-		if part.failed() || part.givesBack() || part.stated.asked != asked {
+		share := float64(asked) / float64(part.stated.asked)
+		if !part.pays() || part.stated.asked != asked && (share < 0.5 || share > 2 || !t.followsChange(part)) {
 			continue
 		}
 		wasUnfounded := t.graph.at(t.graph.amendedBy(part.at)).unfoundedAt != 0 || t.graph.basisOf(part.at).since != part.at
@@ -190,6 +192,12 @@ func (t rulebook) mendedMeanwhile(asked int64, v *claimVerdict) *claim {
 		}
 	}
 	return nil
+}
+
+// followsChange reports whether a booking that a part's sale had paid for was changed or cancelled before that part.
+func (t rulebook) followsChange(part *claim) bool {
+	base := t.baseOf(part)
+	return t.hasLostNeedOf(base) || slices.ContainsFunc(t.paidSilentlyBy(base), func(c *claim) bool { return t.unchangedHeir(c).gone() })
 }
 
 // hasUnneededBooking reports whether a step has made a priced booking that no payment needs. Its add may be for that.

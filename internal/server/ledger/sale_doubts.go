@@ -3,6 +3,7 @@ package ledger
 import (
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/ledger/requests"
+	"intentledger/internal/server/wire"
 )
 
 // A cancellation gives back what the ledger has as paid, so it is proven only if that amount was right, and stays so.
@@ -42,8 +43,15 @@ func (t rulebook) staysPending(c *claim, next *status) bool {
 // mayHaveRefundedNothing is for word that a pending charge has ended. Its cancellation may have voided it, or may have refunded money
 // that never came. Only the cancel function's own answer, or a person, can tell.
 func (c *claim) mayHaveRefundedNothing(word *fact) bool {
-	answersCancel := c.state == cancelling && word.cause != causeReport
-	return c.isLeaving() && c.purpose() == purposeCharge && c.flags.has(flagPending) && !answersCancel && !word.manual
+	return c.isLeaving() && c.purpose() == purposeCharge && c.flags.has(flagPending) && !word.manual
+}
+
+// withoutVoidedDebit completes the flags that a finding leaves. Once a cancel function has found a pending charge ended, no result is to come.
+func (c *claim) withoutVoidedDebit(s *wire.Settlement, next flags) flags {
+	if s.FoundEnded && c.purpose() == purposeCharge {
+		return next &^ flagPending
+	}
+	return next
 }
 
 // refuseOverdraft refuses a person's amount by which a sale would have given back more than it has taken.

@@ -217,7 +217,7 @@ func (s *script) plainRequest(w words) any {
 		}
 		return &wire.Settlement{
 			Finding: f, PastBound: w.has("past-bound"), LastRecheck: w.has("last-recheck"), WaitedMs: w.uint("waited"), NoCancel: w.has("no-cancel"),
-			MayBeCancelled: w.has("may-be-cancelled"), NeverHandedOut: w.has("never-handed-out"), HandsOut: w.has("hands-out"),
+			MayBeCancelled: w.has("may-be-cancelled"), NeverHandedOut: w.has("never-handed-out"), HandsOut: w.has("hands-out"), FoundEnded: w.has("found-ended"),
 		}
 	case "set":
 		r := &v1.SetTaskRequest{Task: key.Name, SettingsVersion: w.uint("version"), Budgets: map[string]int64{}}

@@ -1157,6 +1157,7 @@ type Settlement struct {
 	Finding     *v1.Finding            `protobuf:"bytes,1,opt,name=finding,proto3" json:"finding,omitempty"`
 	PastBound   bool                   `protobuf:"varint,2,opt,name=past_bound,json=pastBound,proto3" json:"past_bound,omitempty"`       // The check was handed out after the late-call bound had passed.
 	LastRecheck bool                   `protobuf:"varint,3,opt,name=last_recheck,json=lastRecheck,proto3" json:"last_recheck,omitempty"` // ABSENT ends the watch on a voided claim.
+	FoundEnded  bool                   `protobuf:"varint,52,opt,name=found_ended,json=foundEnded,proto3" json:"found_ended,omitempty"`   // This CANCELLED was a cancel function's answer ENDED.
 	// From the leader itself:
 	WaitedMs       uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`                      // The claim has been in doubt for this long, on monotonic clocks.
 	NoCancel       bool   `protobuf:"varint,5,opt,name=no_cancel,json=noCancel,proto3" json:"no_cancel,omitempty"`                      // A KEPT that holds only while the provider's workers have no cancel function.
@@ -1215,6 +1216,13 @@ func (x *Settlement) GetPastBound() bool {
 func (x *Settlement) GetLastRecheck() bool {
 	if x != nil {
 		return x.LastRecheck
+	}
+	return false
+}
+
+func (x *Settlement) GetFoundEnded() bool {
+	if x != nil {
+		return x.FoundEnded
 	}
 	return false
 }
@@ -1871,13 +1879,15 @@ const file_wire_command_proto_rawDesc = "" +
 	"\tnew_as_of\x18\x04 \x01(\x04R\anewAsOf\"P\n" +
 	"\x06Expiry\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.intentledger.v1.AttemptR\aattempt\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd0\x02\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf1\x02\n" +
 	"\n" +
 	"Settlement\x122\n" +
 	"\afinding\x18\x01 \x01(\v2\x18.intentledger.v1.FindingR\afinding\x12\x1d\n" +
 	"\n" +
 	"past_bound\x18\x02 \x01(\bR\tpastBound\x12!\n" +
-	"\flast_recheck\x18\x03 \x01(\bR\vlastRecheck\x12\x1b\n" +
+	"\flast_recheck\x18\x03 \x01(\bR\vlastRecheck\x12\x1f\n" +
+	"\vfound_ended\x184 \x01(\bR\n" +
+	"foundEnded\x12\x1b\n" +
 	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\x12\x1b\n" +
 	"\tno_cancel\x18\x05 \x01(\bR\bnoCancel\x12(\n" +
 	"\x10may_be_cancelled\x18\x06 \x01(\bR\x0emayBeCancelled\x12(\n" +

@@ -706,6 +706,7 @@ func (m *Settlement) CloneVT() *Settlement {
 	r := new(Settlement)
 	r.PastBound = m.PastBound
 	r.LastRecheck = m.LastRecheck
+	r.FoundEnded = m.FoundEnded
 	r.WaitedMs = m.WaitedMs
 	r.NoCancel = m.NoCancel
 	r.MayBeCancelled = m.MayBeCancelled
@@ -2347,6 +2348,9 @@ func (this *Settlement) EqualVT(that *Settlement) bool {
 		return false
 	}
 	if this.HandsOut != that.HandsOut {
+		return false
+	}
+	if this.FoundEnded != that.FoundEnded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4504,6 +4508,18 @@ func (m *Settlement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FoundEnded {
+		i--
+		if m.FoundEnded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HandsOut {
 		i--
 		if m.HandsOut {
@@ -6050,6 +6066,9 @@ func (m *Settlement) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HandsOut {
+		n += 3
+	}
+	if m.FoundEnded {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9785,6 +9804,26 @@ func (m *Settlement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HandsOut = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundEnded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FoundEnded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14484,6 +14523,26 @@ func (m *Settlement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HandsOut = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundEnded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FoundEnded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
