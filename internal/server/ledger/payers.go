@@ -26,9 +26,32 @@ func (t rulebook) payerOf(booking *claim, parts []*claim) (payer *claim, sure bo
 			return t.payerFor(booking.stepName, part, sale)
 		case (part.stepName == booking.stepName || t.opensPayment(part)) && slices.ContainsFunc(t.paidSilentlyBy(part), func(c *claim) bool { return isIt(c.at) }):
 			return part, false
+		case !isNeeded && part.details().own == booking.amount && t.paidSilentlyForAnother(part, booking):
+			return part, false
 		}
 	}
 	return nil, false
+}
+
+// paidSilentlyForAnother is for a follow-up of just the price of another step's booking. It has not paid for that if its own step may
+// have a booking to pay for, as each of 100 sub-agents has a flight of 200.
+func (t rulebook) paidSilentlyForAnother(part, booking *claim) bool {
+	if part.commitSeq > callsSearched+1 && t.effectsAfter(part.commitSeq-callsSearched-1, 1)[0] > t.mustFindStep(part.stepName).order() {
+		return false // Its step began before the entries that are searched.
+	}
+	paid := t.paidSilentlyBy(part)
+	return hasClaim(paid, booking) && !slices.ContainsFunc(paid, func(c *claim) bool { return c.stepName == part.stepName })
+}
+
+// paidSilentlySince adds up the follow-ups after a fit that were just the price of bookings other than the named ones.
+func (t rulebook) paidSilentlySince(then fit, sale *claim, named []*claim) (sum int64) {
+	for part := sale; part.at > then.part.at; part = t.baseOf(part) {
+		isItsPrice := func(c *claim) bool { return c.state == committed && c.amount == part.details().own && !hasClaim(named, c) }
+		if slices.ContainsFunc(t.paidSilentlyBy(part), isItsPrice) {
+			sum += part.details().own
+		}
+	}
+	return sum
 }
 
 // payerOfLoss returns the part by which a sale stopped paying for a booking that was cancelled, or nil.
