@@ -31,7 +31,12 @@ An adapter keeps, at its end, all that its model was briefed on. So a model that
 | Refuse a model's new item until it has kept the old ones | That is `in_loop` switched off for models, and one with no `keep_effect` could never go on. Not built. |
 | At a keep, search the history for a later grant of that kind | Built in 99eb3dce, and taken back. A grant does not say that it was a loop's, so steps with no loop were listed. Each keep also read up to 1 MiB. |
 | List only after a claim with `by_model` | The simulator would need no change. But a graph's plain node may loop over names that a model wrote, and its adapter keeps as blindly. Not built. |
-| **A note at the grant marks what was owed, and a keep lists what is marked** | Chosen. A repeat clears the mark, so a retry that asks for every item lists nothing. It costs one note for each retry and kind, and one bit for each of a step's claims. |
+| **A note at the grant marks what was owed, and a keep lists what is marked** | Chosen. A retry that asks for every item lists nothing. It costs a note for each new item that passes owed ones, and one bit for each of a step's claims. |
+
+A model tester broke the first form of that in two ways.
+
+- **A repeat cleared an effect's mark.** So attempts that asked for "Rene", "René" and "Rene" again paid twice, unlisted. The new item is now marked too, and the marks go only once one attempt has accounted for all of them.
+- **A retry that paid only its declined item had the other 29 listed.** The first attempt had asked for all 30, so it had told them apart. Such a grant now passes nothing of that attempt's.
 
 The price is that a model which rightly skips what its briefing shows as done has those items listed. It makes the same requests as one that respells them.
 

@@ -130,6 +130,7 @@ func (g *agent) sendBy(ask func(any) *v1.Result, request any) *v1.Result {
 		r.Seen = g.seen
 	case *v1.ResolveRequest:
 		r.Seen = g.seen
+		g.noteIfKept(r)
 	case *v1.FinishRequest:
 		r.Seen = g.seen
 	}

@@ -18,6 +18,7 @@ type firm struct {
 	trips     []*trip
 	orders    map[string]*order // by request
 	loopItems []loopItem
+	keeps     []*v1.ResolveRequest
 	renewing  []*agent
 	busy      int // desks and agents that have not ended
 	serial    int

@@ -18,11 +18,22 @@ func (g *agent) noteIfInLoop(r *v1.ClaimRequest, s slot) {
 	}
 }
 
-// loopWentPast reports whether a later attempt of an effect's step has asked for another subject of its kind, in a loop.
-// Nothing else in a trip or a tour may list an effect as left out.
+func (g *agent) noteIfKept(r *v1.ResolveRequest) {
+	if r.Resolution == v1.Resolution_RESOLUTION_ADOPT && !r.Provisional {
+		g.keeps = append(g.keeps, r)
+	}
+}
+
+// loopWentPast reports whether an effect's step has kept it after a retry's loop had made it, or had asked for another subject
+// of its kind. Nothing else in a trip or a tour may list an effect as left out. Any request may land, even late, so all count.
 func (w *world) loopWentPast(effect *v1.Claim, held slot) bool {
+	isOfStep := func(a *v1.Attempt) bool { return a.Task == effect.Task && a.Step == effect.Step }
 	return slices.ContainsFunc(w.loopItems, func(item loopItem) bool {
-		a := item.attempt
-		return a.Task == effect.Task && a.Step == effect.Step && a.Epoch > effect.Epoch && item.slot.kind == held.kind && item.slot.subject != held.subject
+		epoch := item.attempt.Epoch
+		passesIt := epoch > effect.Epoch && item.slot.kind == held.kind && item.slot.subject != held.subject
+		makesIt := epoch == effect.Epoch && epoch > 1 && item.slot == held
+		return isOfStep(item.attempt) && (passesIt || makesIt) && slices.ContainsFunc(w.keeps, func(keep *v1.ResolveRequest) bool {
+			return keep.Token == effect.Token && isOfStep(keep.Attempt) && keep.Attempt.Epoch > effect.Epoch && keep.Attempt.Epoch >= epoch
+		})
 	})
 }

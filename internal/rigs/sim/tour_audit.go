@@ -196,7 +196,7 @@ func (t *tour) auditLooseEnds(a *actor, c *v1.Claim) {
 			isRefund := func(part *deal) bool { return part.change < 0 }
 			right = d.vendor == t.bank && slices.ContainsFunc(t.sales, func(s *sale) bool { return s != d.sale && slices.ContainsFunc(s.deals, isRefund) })
 		case v1.LooseEnd_LOOSE_END_LEFT_OUT: // Each part of a sale passes that on to the next.
-			right = slices.ContainsFunc(d.sale.deals, func(part *deal) bool { return t.loopWentPast(t.model.task(t.task).Claim(part.token), part.slot) })
+			right = d.sale != nil && slices.ContainsFunc(d.sale.deals, func(part *deal) bool { return t.loopWentPast(t.model.task(t.task).Claim(part.token), part.slot) })
 		case v1.LooseEnd_LOOSE_END_OVERDUE:
 			right = c.State == v1.ClaimState_CLAIM_STATE_COMMITTED // auditDeadline judges those.
 		case v1.LooseEnd_LOOSE_END_UNFOUNDED, v1.LooseEnd_LOOSE_END_DISPUTED:

@@ -49,20 +49,9 @@ func (s *step) addEntry(e stepClaim) {
 func (s *step) setEntry(place int, state state, accounted bool) {
 	s.trackOwed(place, -1)
 	s.claims[place].state, s.claims[place].accounted = state, accounted
-	s.claims[place].passed = s.claims[place].passed && !accounted
 	s.trackOwed(place, +1)
 	if big := s.big; big != nil && place/big.pageSize < len(big.stored) {
 		big.stored[place/big.pageSize] = false
-	}
-}
-
-// passOwed marks the owed effects of a kind as passed by a loop.
-func (s *step) passOwed(kind uint32) {
-	for i := range s.claims {
-		if e := &s.claims[i]; e.owed() && e.kind == kind {
-			e.passed = true
-			s.setEntry(i, e.state, false)
-		}
 	}
 }
 
@@ -85,8 +74,9 @@ func (b *bigStep) trackOwed(kind uint32, place, sign int) {
 
 // oweAll is for a new attempt, which has accounted for nothing.
 func (s *step) oweAll() {
+	mayBeTwice := slices.ContainsFunc(s.claims, func(e stepClaim) bool { return e.passed && !e.accounted && e.state.holds() })
 	for i := range s.claims {
-		s.claims[i].accounted = false
+		s.claims[i].accounted, s.claims[i].passed = false, s.claims[i].passed && mayBeTwice
 	}
 	s.countOwed()
 	s.big.reset()

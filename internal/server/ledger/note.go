@@ -43,8 +43,8 @@ func (t folder) foldNoted(f *fact) {
 	if n.GivenUp {
 		t.endVacancy(f.claim)
 	}
-	if n.LoopWentPast {
-		t.foldLoopWentPast(f)
+	if n.Passing != nil {
+		t.foldPassing(f, n.Passing)
 	}
 	if n.Call != nil {
 		t.foldCall(f, n.Call)

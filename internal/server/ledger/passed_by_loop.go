@@ -2,43 +2,74 @@ package ledger
 
 import (
 	"slices"
+	"sort"
 
 	v1 "intentledger/api/intentledger/v1"
 	"intentledger/internal/server/wire"
 )
 
-// A payroll pays "Rene Roy" and dies. Its retry states a loop, pays "René Roy", and only then keeps the first payout, as an
-// adapter does for all that its model has left out. That may be one person, so the first payout is listed. A retry that asks
-// for both, or that keeps the first beforehand, has told them apart. See journal/loops.md.
+// A payroll pays "Rene Roy" and dies. Its retry states a loop, and pays "René Roy" while the first payout is owed. That may be
+// one person, so both are marked until one attempt has accounted for both. A marked effect is listed if it is kept without being
+// asked for, as an adapter does with all that its model has left out. See journal/loops.md.
 
-// noteIfLoopGoesPast follows a grant. An attempt's first new item of a kind passes all that is owed, so the others write nothing.
+// noteIfLoopGoesPast follows a grant.
 func (x *call) noteIfLoopGoesPast(r *v1.ClaimRequest, v *claimVerdict) {
 	if !r.InLoop || !v.passesOwed || v.base != nil || x.env.Level < wire.EvidenceLevel {
 		return
 	}
 	s, kind := v.step, kindHash(v.slot.kind)
-	if slices.ContainsFunc(s.claims, func(e stepClaim) bool { return e.owed() && e.kind == kind && !e.passed }) {
-		x.note(s.began, v.claim.at, &wire.Note{LoopWentPast: true})
+	p := x.toldApartFrom(s, v.claim)
+	if slices.ContainsFunc(s.claims, func(e stepClaim) bool { return isPassed(&e, kind, p) }) {
+		x.note(s.began, v.claim.at, &wire.Note{Passing: p})
 	}
 }
 
-func (t folder) foldLoopWentPast(f *fact) {
+// toldApartFrom is for a payroll that paid Ann and was declined Bob. Its retry's payout to Bob is known to be another than Ann's.
+// It returns the claims of the first attempt that had the grant's slot in vain. It looks at a step's first few declines.
+func (t rulebook) toldApartFrom(s *step, granted *claim) *wire.Passing {
+	held, searched := granted.heldSlot(), 0
+	kind := kindHash(held.kind)
+	for i := 0; i < len(s.claims) && s.claims[i].at < s.began && searched < callsSearched; i++ {
+		if e := &s.claims[i]; e.state == void && e.kind == kind {
+			if searched++; t.claimOf(e).heldSlot() == held {
+				attempt := t.attemptOf(e.at)
+				end := sort.Search(len(s.claims), func(j int) bool { return t.attemptOf(s.claims[j].at) > attempt })
+				return &wire.Passing{ApartFrom: uint64(attempt), ApartTo: uint64(s.claims[end-1].at)}
+			}
+		}
+	}
+	return &wire.Passing{}
+}
+
+func isPassed(e *stepClaim, kind uint32, p *wire.Passing) bool {
+	return e.owed() && e.kind == kind && (e.at < offset(p.ApartFrom) || e.at > offset(p.ApartTo))
+}
+
+func (t folder) foldPassing(f *fact, p *wire.Passing) {
 	s := t.stepOf(f.attempt)
-	s.passOwed(s.entry(f.claim).kind)
+	kind := s.entry(f.claim).kind
+	for i := range s.claims {
+		if e := &s.claims[i]; !e.passed && (e.at == f.claim || isPassed(e, kind, p)) {
+			e.passed = true
+			s.setEntry(i, e.state, e.accounted) // So that its page is stored again.
+		}
+	}
 	t.stepChanged(s, f.at)
 }
 
-// listIfPassedByLoop is for an owed effect that is about to be kept. A loop whose new items were all declined has made nothing twice.
+// listIfPassedByLoop is for an owed effect that is about to be kept. Nothing is made twice unless marked effects of two attempts stand.
 func (x *call) listIfPassedByLoop(s *step, e *stepClaim, c *claim) {
-	if !e.passed {
+	if !e.passed || c.flags.has(flagLeftOut) {
 		return
 	}
-	for _, later := range slices.Backward(s.claims) {
-		if later.kind == e.kind && later.state != void && later.state != compensated {
-			if later.at > c.at && x.attemptOf(later.at) != x.attemptOf(c.at) {
-				x.listAsLeftOut(c)
-			}
-			return
-		}
+	isMarked := func(other stepClaim) bool {
+		return other.passed && other.kind == e.kind && other.state != void && other.state != compensated
+	}
+	first, last := slices.IndexFunc(s.claims, isMarked), len(s.claims)-1
+	for !isMarked(s.claims[last]) {
+		last--
+	}
+	if x.attemptOf(s.claims[first].at) != x.attemptOf(s.claims[last].at) {
+		x.listAsLeftOut(c)
 	}
 }

@@ -246,7 +246,7 @@ type stepClaim struct {
 	kind      uint32 // Hashed.
 	state     state
 	accounted bool // By the step's latest attempt, which may have made it.
-	passed    bool // A retry's loop has gone past it, and no attempt has accounted for it since. See passed_by_loop.go.
+	passed    bool // A retry's loop has gone past it, or has gone past another to make it. See passed_by_loop.go.
 }
 
 // owed is the drift guard's test.
