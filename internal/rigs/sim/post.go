@@ -110,7 +110,7 @@ func (c *complaint) call(a *actor, r *v1.ClaimRequest, act func(token string) bo
 		return false
 	case r.Provider == postName && stumbles(): // The call is redirected.
 		if answer := a.ask(&v1.FailRequest{Attempt: r.Attempt, Token: token, NeverAssume: true}).GetFail(); answer != nil {
-			c.started[token] = false
+			c.started[token] = isListedAsTooLate(answer.Claim)
 		}
 		return false
 	case stumbles(): // The call is lost on its way.
@@ -124,6 +124,12 @@ func (c *complaint) call(a *actor, r *v1.ClaimRequest, act func(token string) bo
 	}
 	c.started[token] = true
 	return a.ask(&v1.FailRequest{Attempt: r.Attempt, Token: token}).GetFail().GetClaim().GetAssumed()
+}
+
+// isListedAsTooLate reports whether a call was assumed as its attempt ended, and listed once its caller's word against that came.
+// The repeat of such a late Fail succeeds, as that of any Fail which has landed.
+func isListedAsTooLate(c *v1.Claim) bool {
+	return c.Assumed && c.CommitEpoch == 0 && slices.Contains(c.LooseEnds, v1.LooseEnd_LOOSE_END_CONTRADICTED)
 }
 
 // askPerson settles a mail by the post's books. The complaint's one worker has no call under way.

@@ -119,7 +119,7 @@ def record(first, faults, args, folder):
         for node in first.nodes:
             work_and_fail()
             upgrade(first, node)
-        lab.eventually(lambda: all(first.status(node).level == 7 for node in first.nodes), "level 7", 60)
+        lab.eventually(lambda: all(first.status(node).level == 8 for node in first.nodes), "level 8", 60)
         work_and_fail()
         agent.end()
         agent = Agent(first, sys.executable, os.environ, folder, "new")

@@ -331,4 +331,5 @@ class Trip:
             if o["err"] == "undone" or (o["err"] and o["err"] not in REFUSALS)  # Its answer may have been lost.
         )
         has_failed = any(h.step == step and self.state[u] == "VOID" for u, h in granted.items())
-        return refused and has_failed and self.maker(t) != step and granted[t].at > began.at
+        named = self.open[t].get("stoppedStep") == step
+        return refused and has_failed and named and self.later(self.maker(t), step) and granted[t].at > began.at
