@@ -80,6 +80,7 @@ func (x *call) settleState(c *claim, s *wire.Settlement) {
 		to = compensated
 	}
 	to, flags = x.judgeCancellation(c, finding, to, flags)
+	flags = c.withoutVoidedDebit(s, flags)
 	unasked := x.cancelledInLostHistory(c, finding)
 	if unasked {
 		to = compensated

@@ -199,8 +199,11 @@ func (d duties) check(ctx context.Context, claim *client.Claim) (client.Finding,
 	if err := r.canFind(call, !r.Check.CanGoWithoutToken()); err != nil {
 		return client.Finding{Outcome: client.Unknown}, err
 	}
-	checker := rules.Checker{Check: &r.Check.Check, Sender: d, Searches: r.Check.Request != "", Throttled: d.api.Throttled, Ledger: d.ledger, Log: d.log}
-	return checker.Find(ctx, claim)
+	return d.checker(r).Find(ctx, claim)
+}
+
+func (d duties) checker(r *route) rules.Checker {
+	return rules.Checker{Check: &r.Check.Check, Sender: d, Searches: r.Check.Request != "", Throttled: d.api.Throttled, Ledger: d.ledger, Log: d.log}
 }
 
 func (d duties) searchRequest(claim *client.Claim) (*request, error) {
@@ -295,5 +298,9 @@ func (d duties) undo(ctx context.Context, claim *client.Claim) (fee int64, _ err
 	if err != nil {
 		return 0, err
 	}
-	return 0, r.Cancel.Read(d.send(ctx, d.api, q, d.api.accountHeaders(call)).heldDuring(ctx), d.api.Throttled)
+	err = r.Cancel.Read(d.send(ctx, d.api, q, d.api.accountHeaders(call)).heldDuring(ctx), d.api.Throttled)
+	if err != nil || r.Check == nil || r.canFind(call, !r.Check.CanGoWithoutToken()) != nil {
+		return 0, err
+	}
+	return 0, d.checker(r).EndedByCancel(ctx, claim)
 }
