@@ -14,7 +14,7 @@ const (
 	collectEvery = 30 * time.Second
 	// A mark takes the longer the more is live. So a heap may grow to heapPerLiveByte times that, to space collections twice as far.
 	// Beyond RoomyHeap it grows to largeHeapPerLiveByte times, up to the budget's LargestHeap. See journal/smaller-heap.md.
-	heapPerLiveByte, largeHeapPerLiveByte = 14, 3.5
+	heapPerLiveByte, largeHeapPerLiveByte = 14, 3
 	// The rate of garbage is measured over this long.
 	measureFor = time.Second
 )

@@ -35,8 +35,8 @@ func TestOnlyAHeapWithMuchLiveOutgrowsTheRoomyOne(t *testing.T) {
 		{liveMiB: 50, mibPerS: 15, touchedMiB: 4096, heapMiB: 700},
 		{liveMiB: 300, mibPerS: 20, touchedMiB: 4096, heapMiB: 1088},
 		{liveMiB: 300, mibPerS: 300, touchedMiB: 4096, heapMiB: 1088},
-		{liveMiB: 800, mibPerS: 300, touchedMiB: 4096, heapMiB: 2800},
-		{liveMiB: 1320, mibPerS: 300, touchedMiB: 8192, heapMiB: 4096},
+		{liveMiB: 800, mibPerS: 300, touchedMiB: 4096, heapMiB: 2400},
+		{liveMiB: 1400, mibPerS: 300, touchedMiB: 8192, heapMiB: 4096},
 		{liveMiB: 800, mibPerS: 20, touchedMiB: 4096, heapMiB: 2000},
 		{liveMiB: 600, mibPerS: 300, touchedMiB: 1500, heapMiB: 1500},
 	} {
