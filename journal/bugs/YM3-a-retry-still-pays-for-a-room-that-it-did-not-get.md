@@ -7,7 +7,8 @@ A model tester found two ways past [XM3](XM3-a-retry-pays-for-the-room-it-did-no
 **Cause.** Only a booking that `if_differs` had kept counted as kept.
 
 **Fix.** One function now says what an attempt has kept against its own request, whether a booking or a charge: what `if_differs` handed it, and what it was refused over and has left standing. No new fact is stored.
-A fixed payment for such a room is listed unless it is the price. A kept charge with no needs is compared with its step's bookings at the Finish, if one of those came later.
+A fixed payment for such a room is listed unless it is the price. A payment with no needs is compared with its step's bookings at the Finish, if the retry has kept the one and another attempt made the other.
+A second model tester got round the first version in four ways, such as a charge that was replaced beside a room that was kept.
 
 **Cost.** The refusal of a retry over its own room does not record the amount, so the 900 is listed and not refused. So is a right amount with a tax in it. A client that leaves `strict` out leaves no trace of that refusal. Every SDK sets it.
 
