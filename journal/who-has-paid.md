@@ -57,17 +57,31 @@ Then that hundredth held. With seed 7, 600 generated trips hold, and 49% of the 
 A fixed difference now also fits if it has the tax rate that the sale had. In the menu `taxed` that took the needless runs from 9,451 to 5,803 of 15,625, with none wrong.
 A discount gets no such rule, since the check for two steps that pay one difference asks that the sale covers its price.
 
-The code did not shrink: about 200 lines went, and 400 came, with the cures of YM3 and WM1.
+The code did not shrink: about 200 lines went, and 550 came, with the cures of YM3 and WM1.
 
 ## Wrong guesses
 
-- **That a follow-up of a booking's very amount has paid for it, whoever booked.** With 100 sub-agents whose flights each cost 200, every `add` would have seemed to pay for the others' flights. That guess now only serves to list a new charge that drops a flight.
+- **That a follow-up of a booking's very amount has paid for it, whoever booked.** With 100 sub-agents whose flights each cost 200, every `add` would have seemed to pay for the others' flights. It now holds only if the step has no such booking of its own, and it only lists.
 - **That a difference is in doubt only if another step had booked the room before.** A step's own room can end at the hotel, and its retry book again. Eight runs of 117,656 showed that. It now goes by who began the lineage.
 - **That every booking must end paid or listed.** A step may book Bob's room and never pay, beside a charge that is only for Ann. The ledger was told nothing of that room's payment, and the judge now allows just that sum.
 
+## What a tester found
+
+A model tester attacked the first version for 15 minutes, while every exhaustive trip of three steps held. The check judges a listing as right whatever the money, and has no two steps that mend one change with different amounts.
+
+| Story | 0.9.0 | Cure |
+| --- | --- | --- |
+| Two steps that book nothing mend one rise, with 150 and 165. | Refused | After a changed booking, half to twice the other's amount is listed. |
+| Another step adds the price of a flight with no needs, and then its own step does. | Refused | That add has paid for the flight, unless its step has one of its own. |
+| A charge of 400 for a room of 200 and a flight passed for a tax of 100%. | | A tax is at most 30%. |
+| After any new charge, an extra near the price of a room was listed. | Right | Only if the room's own step never paid, and another's total took it on. |
+| A flight's add with no needs kept a room's exact difference from fitting. | Right | It does not count as paid for the room. |
+
 ## What it does not catch
 
+- A new charge with no needs that leaves out a flight which the old sale had paid for. It is taken to be for all that stands.
+- An `add` that gives back a cancelled room's money and that of a flight which was paid without needs. The total is then the price of the sale's needs.
 - A fixed total with no needs that was worked out before another step's booking. The check works its totals out anew for a retry.
 - A tip that names all rooms, on a sale whose needs had not. It is taken to be for them, even for one that nobody has paid.
 - A second payment for an old booking, if it is over a quarter from the price, or its sale was never replaced. It looks like an extra.
-- A part with no needs is compared with only the 64 entries before it in the task's list of effects.
+- A part with no needs is compared with only the 64 entries on each side of it in the task's list of effects.

@@ -272,7 +272,7 @@ func (t rulebook) movesWithPrice(then fit, c, base *claim, bookings []*claim) bo
 	priceThen, moved := t.priceAt(then, was), t.paidSince(then, c, base)
 	surplus, paidThen := moved-(price-priceThen), plus(then.part.totals().paid, t.refundedOf(then.part))
 	return known && len(was) > 0 && (surplus == 0 || surplus == t.feesOf(was) || keepsTaxRate(paidThen, priceThen, moved, price) ||
-		surplus > 0 && surplus == t.paidSilentlySince(then, base, now))
+		surplus > 0 && doubted == 0 && surplus == t.paidSilentlySince(then, base, now))
 }
 
 // keepsTaxRate reports whether a payment that was over its price has moved to the same share of a new price, but for rounding.

@@ -23,7 +23,7 @@ func (ch priceChange) rise() int64  { return ch.price() - cmp.Or(ch.before, &cla
 // A stepBill adds up a step's changes by who has paid for them.
 type stepBill struct {
 	due int64 // For those that nobody has paid.
-	// A difference would not be enough for one of those: the sale has not paid for the booking before it either.
+	// A difference would not be enough for one of those: the sale has replaced another, and has not paid for the booking before it either.
 	lacksOldPrice bool
 
 	price, rise int64    // Of those that another step has paid.
@@ -76,6 +76,11 @@ func (t rulebook) billOf(v *claimVerdict) (bill stepBill) {
 		if paidFor = append(t.everNeededBy(parts), t.graph.at(v.base.at).needs...); replaced != 0 {
 			paidForEarlier = t.everNeededBy(t.partsOf(t.claimAt(replaced)))
 		}
+		for _, part := range parts {
+			for _, booking := range t.paidSilentlyBy(part) {
+				paidFor = append(paidFor, booking.at)
+			}
+		}
 	}
 	for _, ch := range changes {
 		hadOldPrice := ch.before != nil && (t.graph.anyOfLineage(paidFor, ch.before.at) || t.stoodForSilentCharge(ch.before, parts[0]))
@@ -91,7 +96,7 @@ func (t rulebook) billOf(v *claimVerdict) (bill stepBill) {
 			bill.due += ch.rise()
 		case payer == nil:
 			bill.due += ch.price()
-			bill.lacksOldPrice = bill.lacksOldPrice || ch.after != nil && t.claimAt(t.graph.lineageOf(ch.after.at)).stepName != ch.after.stepName
+			bill.lacksOldPrice = bill.lacksOldPrice || replaced != 0 && ch.after != nil && t.claimAt(t.graph.lineageOf(ch.after.at)).stepName != ch.after.stepName
 		case payer.stepName == v.step.name:
 		case !ch.isOld:
 			bill.price, bill.rise = bill.price+ch.price(), bill.rise+ch.rise()
