@@ -37,6 +37,7 @@ A model tester broke the first form of that in two ways.
 
 - **A repeat cleared an effect's mark.** So attempts that asked for "Rene", "René" and "Rene" again paid twice, unlisted. The new item is now marked too, and the marks go only once one attempt has accounted for all of them.
 - **A retry that paid only its declined item had the other 29 listed.** The first attempt had asked for all 30, so it had told them apart. Such a grant now passes nothing of that attempt's.
+  The tester then showed the price: an attempt that is declined one spelling and pays another makes the same requests, so its retry can pay twice, unlisted. That is `in_loop` on a fallback.
 
 The price is that a model which rightly skips what its briefing shows as done has those items listed. It makes the same requests as one that respells them.
 
