@@ -1,6 +1,6 @@
 # A smaller heap, and less garbage
 
-**A node of the fleet now takes 1.41 GiB, and makes a third less garbage than 0.9.0. A mark is hardly shorter, and one at full load still sets the p99 after a loss. The goal of 20 ms is missed.**
+**A node of the fleet now takes 1.42 GiB, or 1.65 once it has caught up after a loss, and makes a third less garbage than 0.9.0. A mark is hardly shorter, and one at full load still sets the p99 after a loss. The goal of 20 ms is missed.**
 
 ## The problem
 
@@ -41,10 +41,10 @@ The middle column is each change's part of a survivor's garbage in the 24 to 28 
 | A waiting task's history is no longer joined as it grows | 2.3 | This undoes a change of [an earlier entry](marks.md). |
 | A renewal is decoded into reused memory | 1.5 | The simulator reuses it too. |
 | Claims pass from a task that rests to the next, and a task that has waited before rests after 50 ms, not 250 | 1.4 | 3,400 tasks were awake, each with 2 KB of pointers. |
-| A Mark's answer, a Finish's decision, a follower's look ahead, writes to peers, and parity files | 1.4 | |
+| The answers to Mark and Finish, a Finish's decision, a follower's look ahead, writes to peers, and parity files | 1.4 | |
 | A poll's operation is one object, not four, and a stream has five fewer | | About 25,000 of 330,000 objects |
 | A lease copies its step's name | | The name kept an outgrown block of history, and led each mark there. |
-| The heap is 640 MiB for each core, or 3.5 times what is live, and is collected at 93% of its room | | It was 544 MiB, or 14 times, and 90%. |
+| The heap is 640 MiB for each core, or three times what is live, and is collected at 93% of its room | | It was 544 MiB, or 14 times, and 90%. |
 
 Only the second row and the whole were timed alone.
 
@@ -65,6 +65,10 @@ All but 0.9.0 have the new heap, and carry a steady group's entries past the Raf
 | A node's memory, MiB | 1,475*, 2,192, 2,754 | 1,447 | 1,445 | 1,446 |
 
 0.9.0's heap had not reached its 4 GiB in these short runs. Where it has, and no collection falls after the loss, **it is as quick as this build or quicker.**
+
+Two runs on the shared machine had the loss at 113 s, and clean audits. Their p99s were 20 and 13 ms in calm, and 76 and 33 after the loss. The second had later cuts of a round's cost.
+**Their largest nodes took 1,644 and 1,687 MiB.** I blamed the heap's growth with what is live, which was then 3.5 times, and lowered that before the second run. That was a wrong guess.
+The survivors stay at 1,456 MiB. The lost node takes 230 more as it catches up after the run, and its heap does not grow then. I did not trace that, and take it for the store's.
 
 ## Nine ways to schedule a mark
 
