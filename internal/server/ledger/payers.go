@@ -46,7 +46,9 @@ func (t rulebook) paidSilentlyForAnother(part, booking *claim) bool {
 // paidSilentlySince adds up the follow-ups after a fit that were just the price of bookings other than the named ones.
 func (t rulebook) paidSilentlySince(then fit, sale *claim, named []*claim) (sum int64) {
 	for part := sale; part.at > then.part.at; part = t.baseOf(part) {
-		isItsPrice := func(c *claim) bool { return c.state == committed && c.amount == part.details().own && !hasClaim(named, c) }
+		isItsPrice := func(c *claim) bool {
+			return c.state == committed && c.amount == part.details().own && !hasClaim(named, c)
+		}
 		if slices.ContainsFunc(t.paidSilentlyBy(part), isItsPrice) {
 			sum += part.details().own
 		}
