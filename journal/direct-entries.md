@@ -1,6 +1,7 @@
 # Entries that go past the Raft library
 
-**A write's wait fell by a tenth, and a node's garbage by three tenths.** With 48 partitions they fell by a sixth and by almost half. What is left of a round's fixed cost is the kernel's.
+**A write's wait fell by a tenth, and a node's garbage by three tenths.** With 48 partitions they fell by a sixth and by almost half. **The goals of 20 ms after a loss, and of 12,000 effects a second within 50 ms, are missed.**
+What is left of a round's fixed cost is mostly the kernel's, and the collector sets both of those p99s.
 
 ## The problem
 
@@ -41,7 +42,7 @@ The simulator's replicas use this path too, and its first seed catches each of t
 ## Method
 
 Variants took turns every 250 ms within one run of the fleet, with trips cut short. A figure is the median of 9 to 38 turns without a collection. Differences under 5% mean nothing.
-The *quiet* machine is an EPYC virtual machine of 32 cores, whose host withheld under a second. The *shared* one ran other work on other cores. One more run on each was too noisy to show anything.
+The *quiet* machine is an EPYC virtual machine of 32 cores, whose host withheld under a second. The *shared* one ran other work on other cores. One more run on each was too noisy to show anything. The build, with the variants that lost, is in 9d642388.
 
 ## Each change alone
 
@@ -51,6 +52,7 @@ Cells are before and after.
 | --- | --- | --- | --- | --- |
 | Quiet, calm | 2.66, 2.39 | 5.7, 5.2 | 43, 30 | 1.45, 1.43 |
 | Quiet, a node down | 3.63, 3.26 | 8.3, 7.4 | 46, 34 | 1.56, 1.46 |
+| Quiet, calm, 12,600 effects a second | 4.32, 4.12 | 9.6, 8.8 | 52, 43 | 1.66, 1.68 |
 | Shared, calm | 2.38, 2.11 | 5.8, 4.9 | 51, 34 | 1.34, 1.28 |
 | Shared, a node down | 2.52, 2.24 | 6.4, 5.2 | 52, 36 | 1.40, 1.35 |
 | Shared, calm, 48 partitions | 2.76, 2.31 | 5.6, 4.8 | 58, 32 | 1.37, 1.34 |
@@ -74,6 +76,24 @@ These small cuts were **not timed alone.** The shares are from profiles before t
 | A pass reads the kernel's ring, and not by a system call, to see whether the log's write has ended | Up to 1% |
 | A round's lists are reused, and an append makes no closures | 3% of the garbage |
 
+## Whole fleets
+
+Three pairs ran side by side on the quiet machine, on one disk, with the loss at 64, 73 and 82 s. They differ only in direct entries. The build had its timeline and no compiler's profile, so **only the ratios count.**
+The host withheld 48 s during the third pair. Every audit was clean, and nobody healthy was fenced.
+
+| New work's wait, ms | Through the library | Direct |
+| --- | --- | --- |
+| Calm median | 9.1, 8.8, 12.0 | 8.2, 8.0, 10.9 |
+| Calm p99 | 23.0, 18.2, 25.5 | 17.8, 14.4, 23.6 |
+| Median after the loss | 13.9, 14.2, 18.3 | 12.3, 12.5, 15.9 |
+| p99 after the loss | 47, 42, 74 | 37, **46**, 53 |
+| The share of that slowest 1% that met a mark | 71, 42, 77% | 55, 62, 67% |
+| CPU for an effect, µs | 685, 680, 689 | 672, 660, 677 |
+
+One run of `bench/fleet.sh` at 12,600 carried 12,100 effects a second, with a median of 14 ms and **a p99 of 100**, and a clean audit. Between collections a write's p99 is 9 ms at that rate, so marks probably make the rest. I did not trace them.
+
+Three nodes also lost their power and their unsynced writes once, and a cluster of 0.9.0 was rolled to this build under load. Both audits were clean.
+
 ## What lost
 
 These are a write's mean ms, in calm and with a node down.
@@ -90,6 +110,8 @@ These are a write's mean ms, in calm and with a node down.
 
 **I had expected cheap entries to make the first row win.** It does on the shared machine, whose cores are faster. On the quiet one the shard then fills up with packets and syncs, and the longest run shows no gain.
 In a mark it made writes a quarter slower, and marks set the p99.
+
+At 12,600 effects a second, a write's 4.1 ms became 3.8 if a full shard kept its peers' sockets, 4.0 if clients' messages never gathered, and 4.3 with a gap of 1 ms at most. The lower quartiles show no gain, so none was kept.
 
 In a mark, these added nothing that repeated: gathering clients' messages, and putting followers' work off. A gap of 2 ms shortened the mark by another sixth in one run, with the same waits.
 
