@@ -330,6 +330,7 @@ class Trip:
             for o in self.ops(step)
             if o["err"] == "undone" or (o["err"] and o["err"] not in REFUSALS)  # Its answer may have been lost.
         )
-        has_failed = any(h.step == step and self.state[u] == "VOID" for u, h in granted.items())
+        voided = {h.token for h in self.history if h.state == "VOID" and h.at < self.last[step].at}
+        has_failed = any(h.step == step and u in voided for u, h in granted.items())
         named = self.open[t].get("stoppedStep") == step
         return refused and has_failed and named and self.later(self.maker(t), step) and granted[t].at > began.at
