@@ -62,7 +62,8 @@ func idOf(f *v1.Finding) (choreID, bool) {
 // Settlement pairs a finding with the marks in its chore's id.
 func Settlement(f *v1.Finding) *wire.Settlement {
 	id, ok := idOf(f)
-	if ok && strings.HasPrefix(id.mark, ledger.CancelMark(0)) && f.Outcome == v1.Outcome_OUTCOME_ENDED {
+	foundEnded := ok && strings.HasPrefix(id.mark, ledger.CancelMark(0)) && f.Outcome == v1.Outcome_OUTCOME_ENDED
+	if foundEnded {
 		// It found nothing left to undo. ENDED alone could be of one part of an amended effect,
 		// and would leave that CANCELLING for ever.
 		f = f.CloneVT()
@@ -70,6 +71,7 @@ func Settlement(f *v1.Finding) *wire.Settlement {
 	}
 	return &wire.Settlement{
 		Finding:     f,
+		FoundEnded:  foundEnded,
 		PastBound:   ok && id.mark == markPastBound,
 		LastRecheck: ok && id.mark == markLastRecheck,
 	}
