@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -26,7 +27,11 @@ func TestARelayDropsTheLargeResultsOfAWorkerThatDoesNotRead(t *testing.T) {
 	other := relay.worker(t)
 	for id := range uint64(reads) {
 		send(&v1.ExchangeRequest{Ops: []*v1.Op{{Id: id + 1, Request: &v1.Op_ListEffects{ListEffects: &v1.ListEffectsRequest{}}}}})
-		<-answered
+		select {
+		case <-answered:
+		case <-time.After(time.Minute):
+			t.Fatalf("the relay did not pass on read %d, as if it held all the results before it", id+1)
+		}
 		if _, err := other.GetTask(t.Context(), "trip"); err != nil { // Its answer follows that one to the relay.
 			t.Fatal(err)
 		}
