@@ -76,6 +76,9 @@ A model tester attacked the first version for 15 minutes, while every exhaustive
 | A charge of 400 for a room of 200 and a flight passed for a tax of 100%. | | A tax is at most 30%. |
 | After any new charge, an extra near the price of a room was listed. | Right | Only if the room's own step never paid, and another's total took it on. |
 | A flight's add with no needs kept a room's exact difference from fitting. | Right | It does not count as paid for the room. |
+| The exact difference for a room that was paid without needs was listed. That was 28 of 300 right trips, for 1 before. | Right | Such a room counts as paid. |
+
+The cure of the flight's add at first let a doubted add pass for one. Six of 352,947 trips showed that.
 
 ## What it does not catch
 
