@@ -116,7 +116,15 @@ func (w *world) followsEarlierRequest(c *v1.Claim, reopened uint64) bool {
 		}
 	}
 	ownStep := slices.ContainsFunc(later, func(l *v1.Claim) bool { return l.Step == c.Step })
-	return earlier != nil && !ownStep && !cover(later, c) && !cover(later, earlier)
+	return earlier != nil && !ownStep && !cover(later, c) && !restore(later, earlier)
+}
+
+// restore reports whether some claims bring back what a rolled-back one had replaced. A flight for day 1 does not bring back one with no span.
+func restore(some []*v1.Claim, earlier *v1.Claim) bool {
+	if earlier.Intent.Span == nil {
+		return slices.ContainsFunc(some, func(l *v1.Claim) bool { return l.Intent.Span == nil })
+	}
+	return cover(some, earlier)
 }
 
 // cover reports whether some claims have all the days of another between them. Days 4 to 6 do not make up for 5 to 7.
