@@ -1,7 +1,7 @@
 # Where the time goes at full size
 
-The brief's fleet runs on 300 nodes. With a [relay](relay.md) on each of the workers' machines, its median wait in calm is 1.0 to 1.4 times the floor's, and its p99 0.7 to 1.7 times, on noisy hosts.
-The nodes mostly wait, and starved machines set the p99. [The fourth table](#the-fourth-table-for-the-release-at-3e44b633) is the current one.
+The brief's fleet runs on 300 nodes. With a [relay](relay.md) on each of the workers' machines, its wait in calm is level with the floor's, at the median and at the p99. After a rack's loss the p99 is 2.5 times the floor's in calm.
+The nodes mostly wait for the network. [The fifth table](#the-fifth-table-at-fdfc419f) is the current one.
 Without relays each write takes a third hop, which set the median in the first two.
 
 ## The question for many machines
@@ -393,9 +393,52 @@ A typical write takes 8 ms: a round trip of 3.1 from the worker's machine, one o
 On 300 nodes a group has about one write in each 60 ms, and its messages cross a real network. Does the direct path hold there through a rack's loss, its rebuild and its return?
 What does an effect cost the nodes now, and how far are the waits from the floor's? One machine cannot say, since 300 idle nodes take 19 of its cores.
 
+## The fifth table, at fdfc419f
+
+The machines and the relays are as in the third. The rack was lost at 75 s, for 150 s, in a run of 265.
+**These hosts were far quieter than any before, so the shorter waits are not this release's doing.** They withheld 0.03 of the median machine's seven cores, and 0.4 from a tenth of them. The floor's p99 was 34 ms, where it had been 254. No earlier build ran beside this one.
+
+The run carried 5,971 effects a second, with 40,782 live attempts. All 20 audits, of 1.5 million effects, were clean. No healthy attempt was fenced, and no request was shed.
+A generator and its relay took half a core each, and 99% of trips began within 1.2 ms of their time.
+
+| Phase | The limit, as in the first table | Half | 90% | The last | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Founding: 1,201 groups have leaders | 1.1 s | 0.55 s | 0.57 s | 0.70 s | One node's four groups, on a machine that had lost 0.3 cores |
+| Workers connect | 0.1 s | 1.0 s | 1.1 s | 1.1 s | No tail. This includes the generator's own start. |
+| Failover: 160 partitions | 0.09 s | 0.13 s | 0.22 s | 0.37 s | The last four fell to one node, which suspected at 0.07 s and won the next term. Its machine was not starved, and the votes were not traced. |
+| 5,053 orphaned claims | 6 s | 6.5 s | 7.2 s | 8.0 s for 99%, and 23 s for all | Not traced. No step was parked. |
+| Rebuild: 470 replicas, from the 120th second | Paced, to 16 s | 10 s | 17 s | 18 s | They were last in the order. |
+| Return: 465 replicas are back | Under 0.1 s | 3.3 s | 4.5 s | 7.4 s | The last five went to one machine, which was not starved. |
+| Return: 255 leaders have moved | Paced | 8.2 s | 11 s | 13 s | A node takes them one at a time, and the last three went to that machine. |
+
+| New work's wait, ms | p50 | p99 | p99.9 | The p99 over the floor's |
+| --- | --: | --: | --: | --: |
+| The floor, three times just afterwards, by its median generator | 14, 14, 14 | 34, 32, 37 | | |
+| The 30 s before the loss | 14.2 | **35** | 74 | 1.0 |
+| The 30 s after it | 14.8 | **85** | 232 | 2.5 |
+| The rebuild's 30 s | 15.6 | 58 | 127 | 1.7 |
+| The 30 s after the return | 15.2 | 39 | 157 | 1.2 |
+
+The floor makes four writes where the fleet makes 3.5, so in calm a write takes about a seventh longer than the floor's. The floor loses no rack.
+The p99 after the loss is 2.4 times that before it, which **misses** the goal of two. Noisy hosts had hidden that by raising the calm figure.
+The generators' own round trips doubled or worse at the tail in those 30 s, from 10 and 22 ms at the p99 and the p99.9 to 16 and 92. I did not divide the slowest 1% by cause.
+
+| A node, of its two cores | Calm: median, 90% | After the loss | In the rebuild | After the return |
+| --- | --- | --- | --- | --- |
+| Computing, in user code | 6%, 8% | 7%, 9% | 8%, 10% | 7%, 10% |
+| In the kernel: sending, receiving, sleeping and waking | 4%, 5% | 5%, 7% | 5%, 7% | 5%, 8% |
+| Waiting for requests and for peers | 90%, 86% | 89%, 85% | 87%, 83% | 88%, 82% |
+| Meanwhile, the time that a sync is out | 10%, 15% | 11%, 15% | 13%, 20% | 12%, 18% |
+| Meanwhile, threads that wait for a core | 0.07, 0.10 | 0.08, 0.12 | 0.10, 0.18 | 0.09, 0.14 |
+| Apart: the tunnel's cores | 0.22, 0.26 | 0.23, 0.27 | 0.25, 0.32 | 0.24, 0.29 |
+| Apart: the cores that its host withheld | 0.03, 0.4 | 0.03, 0.3 | 0.06, 0.5 | 0.06, 0.5 |
+
+A typical write takes 4 ms: a round trip of 1.6 from the worker's machine, one of 1.5 to a follower, and a sync of 0.5. So the network and the disk are nine tenths of it.
+An effect costs the nodes 10.7 ms of CPU, against 11.7 in the fourth table, on other hosts.
+
 ## What is left to the floor
 
-These distances are the third table's. In the fourth, the hosts' noise hides the first two, and the failover's last partition took a second longer.
+These distances are the third table's. In the fifth, on quiet hosts, the first is about 2 ms, the second is gone, and the failover is 0.04 s at the median.
 
 | At 300 nodes, with relays | Distance | How we know | What might close it |
 | --- | --- | --- | --- |
