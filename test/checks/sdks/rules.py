@@ -325,6 +325,8 @@ class Trip:
         granted = {h.token: h for h in self.history if h.kind == "GRANTED"}
         if self.closure or not began or t in self.gone or self.last[step].cause == "FINISHED":
             return False
+        if self.last[step].kind != "ENDED" or self.req[t]["kind"] == "payment":
+            return False
         refused = any(
             o["op"] == "cancel" and o["token"] == t and self.epoch.get(o["aid"]) == began.epoch
             for o in self.ops(step)
