@@ -4,15 +4,27 @@
 
 ## First
 
-1. **Wrong and unlisted:** [YM3](bugs/YM3-a-retry-still-pays-for-a-room-that-it-did-not-get.md), [XM9](bugs/XM9-a-models-loop-pays-a-respelled-payee-twice.md) and [YC9](bugs/YC9-a-refunded-pending-charge-fails-unlisted.md). Each page says what was tried. [YO9](bugs/YO9-an-import-in-a-partial-hold-counts-at-no-card.md) passes a limit.
-2. **[OU1](bugs/open/OU1-slow-calls-begin-no-outage.md)** still fences healthy attempts on the fleet, and nobody knows why.
-3. **No tester has seen the last fixes:** the second round of the money rules (YM1 to YM16) had only its finds' scripts run again. So had YG16, YG17, YR4 to YR6, the YA fixes, YM17 to YM22, and the relay's test of a restore.
-4. **Nothing has measured what 0.10.0 costs the fleet or the gateway.** Only [the Mark of a start](unsent-calls.md#the-cost) was timed, on a busy machine.
-5. **Not run on 0.10.0:** `.ci/sweeps`, the polyglot cases, the scripts of `test/failures` but the outage's, each stated limit at its size, a full disk for 30 minutes, and an overload with a rack lost. Many finds' controls were not run again. On overloaded cores 131 of the 135 Python cases held. One failure is YM20, one held when run again, one lacked Caddy, and one missed a deadline of 1 s. There 26 of 600 trips with seed 7 failed, and the one that was read had lost a lease of 2 s.
-6. **Level 6's rules are still there,** and `ledger` has grown by about 1,200 lines. N615, SP2, L201, RQ1, VD6, VD2, VE9 and J18 had no new attempt.
-7. **The manual's failing commands, and the contradictions between its pages, are not settled.** Nor are the gaps of the outside judges in [OC5](bugs/OC5-complaints-of-the-last-record.md)'s fourth and sixth rows, or the second readings of LE10, TG5 and the generator's warm-up.
-8. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores. The simulator has no entries near the largest size, and no general guard keeps such an entry from being proposed.
-9. **[YM22](bugs/YM22-an-add-pays-again-after-its-charge-is-replaced.md) was mended story by story,** and only its first story has a scenario. An add's rules compare amounts in several places, where one rule should say which part has paid for each booking. The exhaustive check has not run with trips of four steps, and `test/trips` has not run since.
+1. **Wrong and unlisted:** [ZM1](bugs/open/ZM1-a-new-charge-with-no-needs-drops-a-flight.md) and [ZM2](bugs/open/ZM2-a-rooms-refund-takes-a-flights-money.md), which have had no attempt, and [ZA9](bugs/open/ZA9-a-declined-spelling-hides-a-second-payout.md). [Who has paid](who-has-paid.md#what-it-does-not-catch) lists what else its rule misses. By reading, a client that leaves `strict` out still has YM3.
+2. **Worse than 0.9.0:** [ZM5](bugs/open/ZM5-a-close-waits-for-a-cancelled-debit.md), [ZM4](bugs/open/ZM4-a-voided-debit-that-is-gone-stays-pending.md) and [ZM3](bugs/open/ZM3-a-taxed-charge-for-a-kept-room-is-listed.md). In a tester's 2,500 overlaps, 12 trips that 0.9.0 finished rightly are UNDONE and listed.
+3. **No tester has tried** the fixes of YM20, YU2, YO9, WM4, ZA1 to ZA8, ZO1 and XL7, or YG16, YG17, YR4 to YR6 and the YA fixes. ZM6 to ZM10 had only their scripts run again. The MCP proxy's half of YC9's second fix has never run.
+4. **Two of the simulator's judges excuse needless listings** ([the readings](second-readings.md#0100)). With a narrower `keptBeforeBooking`, seed 9000000220 shows a charge that is listed because a *flight's* claim was UNRESOLVED over it. Seeds 104570 and 120099 failed on earlier builds, and may only have shifted.
+5. **Not run on the final code:** `.ci/sweeps`, the polyglot cases, `test/trips`, the scripts of `test/failures`, each stated limit at its size, a full disk for 30 minutes, and an overload with a rack lost. Many finds' controls were not run again. The direct path has had no tester at full rate, or in a group of one.
+6. **[OU1](bugs/open/OU1-slow-calls-begin-no-outage.md)** fences nobody now, but its script still fails on other work's p99. OU2 and OU3 were split from it and from XL6.
+7. **Level 6's rules are still there,** and `ledger` has grown by over 1,500 lines. N615, SP2, L201, RQ1, VD6, VD2, VE9 and J18 had no new attempt.
+8. **Most contradictions between the manual's pages are settled, but not** those on `keep` at the gateway, on a retry that is handed what its step cancelled, or on the law's exceptions. Nor are the gaps of the outside judges in [OC5](bugs/OC5-complaints-of-the-last-record.md)'s fourth and sixth rows, or the second readings of LE10, TG5 and the generator's warm-up.
+9. [The exhaustive check](exhaustive-check.md) has no parallel calls, turns, approvals, `amends`, imports or restores, and takes any listing for right. It has run a hundredth of the trips of four steps. The simulator has no entries near the largest size, and no general guard keeps such an entry from being proposed.
+
+## The outside record of the faster code
+
+Each run had power cuts, and none lost an acknowledged write. No run was on the final commit, or had the compiler's profile.
+
+| Load | Commit | Result |
+| --- | --- | --- |
+| `wire` | 0d5b5ea8 | Not judged: a node's removal took over the rig's 20 s on overloaded cores. An idle one takes 2.6 s, as on 0.9.0. |
+| `wire`, with the same seed | d6944dd9 | Every promise held, in 266,155 requests under 41 kinds of fault. |
+| `wire --witness --shards 2` | b8b44e19 | Every promise held. |
+| `sdks`, three times | 0d5b5ea8, e909c669 and one between | Each had one complaint, of [a listing that its judge did not know](bugs/CI15-the-checker-of-promises-lacks-a-listing.md). With the mended judge those records have none. |
+| `roll` from 0.9.0 | b8b44e19 | No complaint, but it did not wait for level 8. It now does, and has not run since. |
 
 ## The finds of 0.10.0
 
@@ -20,14 +32,17 @@
 | --- | --- | --: | --: |
 | First | Three on 0.9.0 and the first fixes: a record with holds, captures, accounts and deadlines; money through each client; the tools on six nodes | 29 | 3 |
 | First | Four on the fixes: the gateway and unsent calls, the money rules, the nodes and tools, the adapters | 49 | 27, and 8 more in part |
+| Second | One on the money rules, loops and long searches | 12 | 7, and 4 more got round a fix |
+| Second | One on the direct path and the reused memory | 0 | |
 
-The first whole CI run on these fixes failed in the simulator and the exhaustive check, whose full sizes nobody had run on them. That gave YM17 to YM19, YM21 and YM22. The next failed in the ledger's own tests, on two faults of YM22's fix, one of them a panic. Both are mended, and no whole run has followed. In that run the disk also filled, and most parts with clocks failed. They had all passed on fb9bcf1b. Leave at least 40 GB free.
+A quick test of a rule often passes where CI's full simulator or exhaustive check fails. Any change of timing also moves the simulator's seeds, which has shown three old faults of its judges.
 
 No tester saw an acknowledged write lost. Their own checkers and loads are not in this repository, but for the scripts of the bugs that stay open.
 
 These fixes trade a wrong answer for a refusal or a listing of some right programs. Each deserves a better cure.
 
-- A LangGraph agent that charges again after a handoff is `Unmet` ([YM20](bugs/YM20-a-charge-after-a-handoff-is-unmet.md)).
+- A LangGraph graph that resumes after a crash past its handoff, and charges again, is `Unmet`.
+- A retry's model that rightly skips done items on its way to a new one has them listed (XM9).
 - A fixed addition with tax leaves its charge listed after a booking has changed.
 - A job that only repeats an amount which is known to be wrong (XM3, XM7) never finishes.
 - A reconciled swap with no `replaces` is UNDONE (U703, which withdrew O711's fix).
@@ -36,16 +51,15 @@ These fixes trade a wrong answer for a refusal or a listing of some right progra
 
 These leads could be losses or wrong answers, and nobody had time for them. They were read, and not run, unless they say otherwise.
 
-- An `add` with no needs pays for a flight, and the money stays wrong after the charge is replaced.
-- Under load, one card once counted 200 too much, and one limit was passed by 18, probably after a failed capture. Neither is traced.
+- Under load, one card once counted 200 too much. WM4 would explain it, but that record is lost.
+- A dead worker's claims count as a provider's pile, so one that was idle was paused for 38 s. That was run once.
+- A gateway that repeats a refund's cancel after the debit has failed takes that for a void.
+- A reused claim keeps its `text`, `step` and `canceller` until they are set. No write through a dropped one was found.
 - A `unique` check judges a record by the fields that it shares with the request, which is evidence and no proof.
-- A credential is not masked in an MCP result, and an answer from an MCP command has no bound.
-- A salvage drops the calls that only the earlier of two histories has. A backup takes a compacted log for no loss.
+- A salvage drops the calls that only the earlier of two histories has.
 - A provider's queue keeps a rolled-back partition's checks for up to 8 s, and they are not search-only.
-- A limit that was lowered in a lost history is high again after the hold.
-- The leader may change between two pieces of an attempt's end, and a fenced tool may read its token long after the bound ([unsent calls](unsent-calls.md#what-is-left)).
-- A protected mail whose call runs a one-step `generateText` counts as failed after it has been sent. That was run once.
-- In the adapters: Vercel's `hasToolCall` finishes on arguments that are invalid, a declined yes is forgotten after a later no, and TypeScript's `pause` refuses an object with no prototype.
+- A limit that was lowered in a lost history is high again after the hold. Only that history knew it, so no fix was found.
+- The leader may change between two pieces of an attempt's end ([unsent calls](unsent-calls.md#what-is-left)).
 - The leads of the testers of 0.9.0 on stalls, crashes and restores were mostly not tried.
 
 ## Speed, scale and failures

@@ -244,3 +244,11 @@ Each reader was a model that had not written the change. They read, and ran noth
 | Parked polls | Nearly as strict. The frontend's test sets its own limit, and none asserts the node's. |
 | The tests of `memory` and `room`, `fencing.txt`, the client's counts of writes, `provider_outage.py` | As strict or stricter |
 | The simulator's audit of LOST, after seed 2872 | The old one was wrong. The new one let pass two bookings that cover the days together, and now does not. |
+| `test/promises` demands the listing after a refused cancel | As strict |
+| `test/checks/sdks` accepts that listing | Looser at first, by three readings. It has their narrower forms, the last of which nobody has read again. |
+| The simulator's late `Fail`, and its slot with no span | As strict. The first does not check that the mail is still listed at the end. |
+| The simulator's `keptBeforeBooking` | **Looser than the manual,** for needless listings only. It excuses nearly any payment whose step has booked in another attempt. The reader's narrower form failed five seeds, and was not kept. In one of the two that were read the listing is right, and in the other it may be needless. |
+| The simulator's `loopWentPast` | **Looser than the manual,** for needless listings only. It counts items that were asked for and not granted. |
+| The exhaustive trips' `safe` and `leavesUnaskedRoomsUnpaid` | As strict on the old menu, by 56,664 runs without the allowance. Nothing bounds how many right runs are listed. |
+| The alerts' two scripts and their Prometheus tests, the moved planted bug, and the level that `roll` awaits | As strict or stricter |
+| The generator's collector | No limit or load changed. It takes away pauses that had got healthy attempts fenced: 6 were with the old one, and none with the new. |
