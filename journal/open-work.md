@@ -66,12 +66,12 @@ These leads could be losses or wrong answers, and nobody had time for them. They
 
 | Subject | Where it stands | What to try first |
 | --- | --- | --- |
-| [The fleet's p99](plain-second.md) | 13.5 ms in calm and 27.6 after a loss, for goals of 10 and 20. That takes 4.1 GiB a node, on memory that had been written once beforehand. With 2 GiB it is 54, against 0.8.0's 64. No long run was made. | Fewer writes for an effect, which needs new options in the SDKs. |
+| [The fleet's p99](smaller-heap.md#what-stands-in-the-way) | 20 ms in calm and 29 after a loss, for goals of 10 and 20, at a peak of 1.6 GiB a node. One collection at full load is four to seven tenths of the slowest 1%. | Measure the sweep. Then reuse frames and entries' bytes, which are a fifth of the garbage. |
 | [An effect's CPU](cpu-regained.md) | It is level with 0.8.0's. The fleet carries 8,600 effects a second within 26 ms, and sheds from about 13,600. The batched peak is 0.79 of Valkey's. 884c26b had shorter waits in two noisy pairs, and was not run again. | That page's last table. |
 | The log's asynchronous writes | They are outside the simulator, and have met neither short writes nor arm64. | |
-| [Thirty nodes](relay.md) | With relays one cluster of 30 carries 77 to 89% of what ten of 3 do, at up to 4.9 times their p99. A fifth of the leaders moved in five calm minutes, for 2%. One failover on 300 nodes took 1.5 s, untraced. | Move the replicas of starved machines. |
+| [Thirty nodes](relay.md) | With relays one cluster of 30 carries 77 to 89% of what ten of 3 do, at up to 4.9 times their p99. A fifth of the leaders moved in five calm minutes, for 2%. On 300 nodes the p99 after a loss is 2.4 times that in calm, for a goal of 2. | Move the replicas of starved machines. |
 | The relay | Workers do not fall back on the nodes when it is down. It has no metrics. Without relays, an overload on 300 nodes is not shed. | |
-| Growth from 3 nodes to 30 | It needs `--partitions 30`, which costs three nodes 40% of their p99 after a loss. | Several partitions in one group. |
+| Growth from 3 nodes to 30 | It needs `--partitions 30`, which cost three nodes of 0.9.0 40% of their p99 after a loss. With [direct entries](direct-entries.md) a write is as quick with 48 as it was with 12, but that p99 was not measured again. | Measure it, and then raise the default. |
 | [Sick nodes, outages and surges](sick-nodes.md) | That page has each fault, by script and on the fleet. | Its last table. |
 | [The SDKs](client-speed.md) | Python makes 1,600 steps a second, for 2,500. TypeScript makes 4,200 to 4,700, for 5,000. | |
 | [The gateway](gateway.md) | It adds 0.3 to 0.4 ms at 300 effects a second, 1.0 at 3,000, and 2 to 6 with large bodies. It has no metrics. | Reuse the buffers of large bodies. |
