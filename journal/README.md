@@ -23,4 +23,4 @@ A file is as of its writing, so where two disagree, go by the one under "Start w
 | Operating it | Keys have least privilege, and reports read the tasks or their feed. | [security](security.md), [console](console.md) | [scoped-keys](scoped-keys.md), [search](search.md), [feed](feed.md), [prevented-duplicates](prevented-duplicates.md), [traces](traces.md), [deployment](deployment.md), [release](release.md) |
 | Testing and the manual | A deterministic simulator runs the real node, and an audit that shares none of its code judges real runs. | [simulator](simulator.md), [audit](audit.md), [short-ci](short-ci.md) | [ci](ci.md), [fleet-generator](fleet-generator.md), [released-checks](released-checks.md), [second-readings](second-readings.md), [manual](manual.md), [prior-art](prior-art.md) |
 
-These record runs and checks, and decide nothing: [baseline](baseline.md), [earlier-figures](earlier-figures.md), [figures-of-0.7-and-0.8](figures-of-0.7-and-0.8.md), [release-figures](release-figures.md), [first-scale-figures](first-scale-figures.md), [scale-figures-of-0.3](scale-figures-of-0.3.md), [costs-of-0.8](costs-of-0.8.md), [costs-of-0.9](costs-of-0.9.md), [independent-check](independent-check.md), [independent-check-level-2](independent-check-level-2.md), [independent-check-0.7](independent-check-0.7.md), [sdk-record](sdk-record.md), [rules-review](rules-review.md), [outside-check](outside-check.md), [breaking-the-cures](breaking-the-cures.md).
+These record runs and checks, and decide nothing: [baseline](baseline.md), [earlier-figures](earlier-figures.md), [figures-of-0.7-and-0.8](figures-of-0.7-and-0.8.md), [figures-of-0.9](figures-of-0.9.md), [figures-of-0.10](figures-of-0.10.md), [release-figures](release-figures.md), [first-scale-figures](first-scale-figures.md), [scale-figures-of-0.3](scale-figures-of-0.3.md), [costs-of-0.8](costs-of-0.8.md), [costs-of-0.9](costs-of-0.9.md), [independent-check](independent-check.md), [independent-check-level-2](independent-check-level-2.md), [independent-check-0.7](independent-check-0.7.md), [sdk-record](sdk-record.md), [rules-review](rules-review.md), [outside-check](outside-check.md), [breaking-the-cures](breaking-the-cures.md).
