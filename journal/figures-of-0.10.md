@@ -116,9 +116,23 @@ The builds took turns, each with its own nodes. The SDKs' runs and the gateway's
 All those ranges overlap. Only the gateway's CPU at 3,000 a second was worse in every turn, by 1 to 9%, and that is not traced.
 One trial of the scripts on a loaded machine had this release's Python and TypeScript 11 to 21% slower. That did not repeat here.
 
+## An outage and a sick node
+
+These are single runs of `test/failures` with its defaults, at 23b72c0c. The two releases ran side by side on six cores each, on a machine that ran other fault tests too. Every run passed.
+
+| New work's p99 before the fault and in it, ms | 0.10.0 | 0.9.0 |
+| --- | --- | --- |
+| A provider's outage: a bystander's worst 30 s | 14, 28 | 19, 44 |
+| A node loses 10% of its packets | 18, 25 | 21, 50 |
+| It has 30% of a core | 14, **28** | 17, 24 |
+| Its disk stalls for 0.5 s in every 2 | 13, 20 | 18, 23 |
+| Its disk hangs | 13, **35** | 18, 29 |
+| It falls silent | 11, 11 | 15, 11 |
+
+The two bold figures are worse. One run cannot say whether that is chance. Both outages drained 7 s after the last new trip.
+
 ## Not measured
 
-- A provider's outage and a sick node, in turn with 0.9.0.
 - The SDKs with one caller, with large payloads or with `ledger.run`.
 - A loss before 98 s, a second first run, and the higher rates on a disk of their own.
 - Several sites, a standby, large stores and mass reconnection. [Their last figures](figures-of-0.9.md) are of earlier releases.

@@ -115,3 +115,28 @@ These were last measured on [earlier releases](figures-of-0.7-and-0.8.md):
 
 Only the first release was [compared with several other stores](earlier-figures.md#against-other-stores), on the same cores and with the same batching.
 It was level with sharded PostgreSQL and Valkey, and carried about 2.5 times as much as etcd.
+
+## More nodes
+
+These ran on virtual machines with a round trip of 2 to 3 ms, and some hosts withheld half of a machine's cores. [Where the time goes](where-the-time-goes.md) has the method.
+
+Each row is one run of the fleet, through the loss of one rack in eight. Those with no relays are of a build between 0.8.0 and 0.9.0. No audit found a fault, and no healthy attempt was fenced.
+In the first run on 300 nodes, two of the 20 audits were cut short.
+
+| Nodes | The floor's p99, ms | p50 before | p99 before | p99 in the next 30 s | Every partition served again, ms | 99% of orphans resolved, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30, with relays | 103 to 134 | 26 | 134 | 190 | 214 | 8.1 |
+| 30, without | 105 to 138 | 37 | 206 | 136 | 249 | 8.2 |
+| 300, with relays | 254 to 268 | 28 | 182 | 360 | 1,491 | 9.2 |
+| The same again | 254 to 268 | 39 | 287 | 344 | 757 | 8.2 |
+| 300, without | 158 to 177 | 47 | 272 | 389 | 776 | 8.5 |
+
+The p99 follows the most starved hosts. So do the leaders: on 30 nodes a fifth of them moved in five calm minutes, which **missed** the goal of 2%.
+
+| The most short effects carried in a second, [in turn](relay.md#the-release-on-thirty-machines) | One cluster of 30 | Ten of 3 | Ratio |
+| --- | --- | --- | --- |
+| With relays, three runs on machines of four cores | 237,000 to 272,000 | 304,000 to 319,000 | 84, 77 and 89% |
+| Without, two runs on machines of three | 78,000 and 89,000 | 148,000 and 151,000 | 52 and 60% |
+
+The goal of 80% was **missed** once, and the ten had not reached their limit. That of a p99 within twice the small clusters' is **missed**: with relays it was 1.2 to 2.2 times theirs at 90,000 a second, and 3.0 to 4.5 at 180,000.
+300 nodes carried 220,000 a second in one run, in which the workers' machines were the limit.

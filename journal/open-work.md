@@ -8,7 +8,7 @@
 2. **Worse than 0.9.0:** [ZM5](bugs/open/ZM5-a-close-waits-for-a-cancelled-debit.md), [ZM4](bugs/open/ZM4-a-voided-debit-that-is-gone-stays-pending.md) and [ZM3](bugs/open/ZM3-a-taxed-charge-for-a-kept-room-is-listed.md). In a tester's 2,500 overlaps, 12 trips that 0.9.0 finished rightly are UNDONE and listed.
 3. **No tester has tried** the fixes of YM20, YU2, YO9, WM4, ZA1 to ZA8, ZO1 and XL7, or YG16, YG17, YR4 to YR6 and the YA fixes. ZM6 to ZM10 had only their scripts run again. The MCP proxy's half of YC9's second fix has never run.
 4. **Two of the simulator's judges excuse needless listings** ([the readings](second-readings.md#0100)). With a narrower `keptBeforeBooking`, seed 9000000220 shows a charge that is listed because a *flight's* claim was UNRESOLVED over it. Seeds 104570 and 120099 failed on earlier builds, and may only have shifted.
-5. **Not run on the final code:** `.ci/sweeps`, the polyglot cases, `test/trips`, the scripts of `test/failures`, each stated limit at its size, a full disk for 30 minutes, and an overload with a rack lost. Many finds' controls were not run again. The direct path has had no tester at full rate, or in a group of one.
+5. **Not run on the final code:** `.ci/sweeps`, the polyglot cases, `test/trips`, most scripts of `test/failures`, each stated limit at its size, a full disk for 30 minutes, and an overload with a rack lost. Many finds' controls were not run again. The direct path has had no tester at full rate, or in a group of one.
 6. **[OU1](bugs/open/OU1-slow-calls-begin-no-outage.md)** fences nobody now, but its script still fails on other work's p99. OU2 and OU3 were split from it and from XL6.
 7. **Level 6's rules are still there,** and `ledger` has grown by over 1,500 lines. N615, SP2, L201, RQ1, VD6, VD2, VE9 and J18 had no new attempt.
 8. **Most contradictions between the manual's pages are settled, but not** those on `keep` at the gateway, on a retry that is handed what its step cancelled, or on the law's exceptions. Nor are the gaps of the outside judges in [OC5](bugs/OC5-complaints-of-the-last-record.md)'s fourth and sixth rows, or the second readings of LE10, TG5 and the generator's warm-up.
@@ -16,7 +16,7 @@
 
 ## The outside record of the faster code
 
-Each run had power cuts, and none lost an acknowledged write. No run was on the final commit, or had the compiler's profile.
+Each run of `wire` and `sdks` had power cuts, and none lost an acknowledged write. Only the last three rows are of the final code.
 
 | Load | Commit | Result |
 | --- | --- | --- |
@@ -24,7 +24,10 @@ Each run had power cuts, and none lost an acknowledged write. No run was on the 
 | `wire`, with the same seed | d6944dd9 | Every promise held, in 266,155 requests under 41 kinds of fault. |
 | `wire --witness --shards 2` | b8b44e19 | Every promise held. |
 | `sdks`, three times | 0d5b5ea8, e909c669 and one between | Each had one complaint, of [a listing that its judge did not know](bugs/CI15-the-checker-of-promises-lacks-a-listing.md). With the mended judge those records have none. |
-| `roll` from 0.9.0 | b8b44e19 | No complaint, but it did not wait for level 8. It now does, and has not run since. |
+| `roll` from 0.9.0 | b8b44e19 | No complaint, but it did not wait for level 8. It now does. |
+| `wire`, seed 101 | 23b72c0c | Every promise held, in 264,733 requests. |
+| `sdks`, seed 102 | 23b72c0c | No complaint, and no forgery missed |
+| `roll` from 0.9.0, to level 8 | 23b72c0c | No complaint in 2,672 trips. No sector was dropped. |
 
 ## The finds of 0.10.0
 
@@ -67,14 +70,14 @@ These leads could be losses or wrong answers, and nobody had time for them. They
 | Subject | Where it stands | What to try first |
 | --- | --- | --- |
 | [The fleet's p99](smaller-heap.md#what-stands-in-the-way) | 20 ms in calm and 29 after a loss, for goals of 10 and 20, at a peak of 1.6 GiB a node. One collection at full load is four to seven tenths of the slowest 1%. | Measure the sweep. Then reuse frames and entries' bytes, which are a fifth of the garbage. |
-| [An effect's CPU](cpu-regained.md) | It is level with 0.8.0's. The fleet carries 8,600 effects a second within 26 ms, and sheds from about 13,600. The batched peak is 0.79 of Valkey's. 884c26b had shorter waits in two noisy pairs, and was not run again. | That page's last table. |
+| [Higher rates](figures-of-0.10.md) | The p99 is 57 ms at 9,600 effects a second, and 236 at 12,000, for a goal of 50. The batched peak is 0.82 of Valkey's. Two thirds of its shard's time is judging. | [The shares of a node's CPU](direct-entries.md#what-is-left) |
 | The log's asynchronous writes | They are outside the simulator, and have met neither short writes nor arm64. | |
 | [Thirty nodes](relay.md) | With relays one cluster of 30 carries 77 to 89% of what ten of 3 do, at up to 4.9 times their p99. A fifth of the leaders moved in five calm minutes, for 2%. On 300 nodes the p99 after a loss is 2.4 times that in calm, for a goal of 2. | Move the replicas of starved machines. |
 | The relay | Workers do not fall back on the nodes when it is down. It has no metrics. Without relays, an overload on 300 nodes is not shed. | |
 | Growth from 3 nodes to 30 | It needs `--partitions 30`, which cost three nodes of 0.9.0 40% of their p99 after a loss. With [direct entries](direct-entries.md) a write is as quick with 48 as it was with 12, but that p99 was not measured again. | Measure it, and then raise the default. |
 | [Sick nodes, outages and surges](sick-nodes.md) | That page has each fault, by script and on the fleet. | Its last table. |
-| [The SDKs](client-speed.md) | Python makes 1,600 steps a second, for 2,500. TypeScript makes 4,200 to 4,700, for 5,000. | |
-| [The gateway](gateway.md) | It adds 0.3 to 0.4 ms at 300 effects a second, 1.0 at 3,000, and 2 to 6 with large bodies. It has no metrics. | Reuse the buffers of large bodies. |
+| [The SDKs](client-speed.md) | Python makes 1,700 to 2,200 steps a second, for 2,500. | |
+| [The gateway](gateway.md) | It adds 0.2 ms at 1,000 effects a second, 1.0 at 3,000, and 1.4 with large bodies. At 3,000 it takes 1 to 9% more CPU than 0.9.0's, untraced. It has no metrics. | Reuse the buffers of large bodies. |
 | [Buckets](buckets.md), [packages](release.md) and [traces](traces.md) | Never tried on AWS, on any program but linux/amd64, or with a real collector. The dashboard's queries ran on Prometheus, but no Grafana has loaded it. A bucket's backup is read again at each start, at 22 MB/s. | Fetch ahead. |
 | Plain effects | Wayfarer covers only `assume_done`. The other three options meet faults only in the simulator. | |
 | A pipelined Commit | Built in 21646466, and taken out. | Explain its p99 over a whole run, and have the simulator's agents use it. |
